@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.LongSupplier;
 import kestrel.protocol.Decoder;
 import kestrel.protocol.LadderChange;
 import kestrel.protocol.LaneRecord;
@@ -13,12 +14,14 @@ import kestrel.protocol.Stamp;
 import kestrel.protocol.Subject;
 import kestrel.protocol.client.Notice;
 import kestrel.protocol.client.ReportWriter;
+import org.jspecify.annotations.Nullable;
 
 /** Decodes an entry of a shard's log once, and hands each record to the subscriptions of the account it concerns. */
 final class EntryRouter implements Router {
     private final SubscriptionIndex index;
     private final Set<Subscription> all;
     private final Stopwatch stopwatch;
+    private final LongSupplier clock;
     private final ResultReader result = new ResultReader();
     private final SubscriptionIndex.Matches requesters = new SubscriptionIndex.Matches();
     private final SubscriptionIndex.Matches makers = new SubscriptionIndex.Matches();
@@ -29,8 +32,13 @@ final class EntryRouter implements Router {
 
     long nowNanos;
     private long crowdedEvents;
+    /** The key whose surplus copies are being written, and since when. */
+    private @Nullable FanOut copying;
 
-    EntryRouter(SubscriptionIndex index, Set<Subscription> all, Stopwatch stopwatch) {
+    private long copyingSinceNanos;
+
+    EntryRouter(SubscriptionIndex index, Set<Subscription> all, Stopwatch stopwatch, LongSupplier clock) {
+        this.clock = clock;
         this.all = all;
         this.stopwatch = stopwatch;
         this.index = index;
@@ -68,6 +76,9 @@ final class EntryRouter implements Router {
                 each.sink.endEntry();
             }
             each.hasSurplus = false;
+        }
+        if (copying != null) {
+            chargeCopying();
         }
         return served;
     }
@@ -171,6 +182,7 @@ final class EntryRouter implements Router {
 
     private void setSurplusAside(SubscriptionIndex.Matches matches, Feed feed) {
         crowdedEvents++;
+        chargeCopying();
         int kept = 0;
         for (int i = 0; i < matches.count; i++) {
             Subscription each = matches.found[i];
@@ -179,6 +191,7 @@ final class EntryRouter implements Router {
             }
             if (each.fanOut.affords(crowdedEvents, each.inEntry == null, each.sink.copyCost(), nowNanos)) {
                 each.hasSurplus |= !each.fanOut.wasFree();
+                copying = each.fanOut.wasFree() ? copying : each.fanOut;
                 matches.found[kept++] = each;
             } else {
                 feed.leaveBeforeEntry(each);
@@ -188,6 +201,15 @@ final class EntryRouter implements Router {
             }
         }
         matches.count = kept;
+    }
+
+    private void chargeCopying() {
+        long sinceNanos = copyingSinceNanos;
+        copyingSinceNanos = clock.getAsLong();
+        if (copying != null) {
+            copying.chargeTime(copyingSinceNanos - sinceNanos);
+            copying = null;
+        }
     }
 
     private ReportWriter reports(Subscription subscription, Feed feed) {

@@ -13,8 +13,13 @@ import java.util.SequencedSet;
  */
 final class FanOut {
     static final int FREE_COPIES = 16;
-    /** In copies of an event, each of which takes about 30 ns. */
+    /** In copies of an event. */
     static final long MOST_CREDIT = 500_000;
+
+    /** For warm code on a core of its own. */
+    private static final long NANOS_PER_COPY = 30;
+    /** A longer time was a pause of the whole process, and no fault of the key. */
+    private static final int MOST_TIMES_THE_PRICE = 16;
 
     private static final int FRAME_COST = 30;
     /** About a quarter of the gateway's time. */
@@ -40,6 +45,7 @@ final class FanOut {
     private long sentUntilNanos = Long.MIN_VALUE / 2;
     private long event;
     private int copies;
+    private long untimedPrice;
 
     /** Whether the key may have one more copy of the event. Events are numbered. */
     boolean affords(long eventNumber, boolean startsFrame, int cost, long nowNanos) {
@@ -57,8 +63,19 @@ final class FanOut {
             nextTurnNanos = nowNanos + TURN_GAP_NANOS;
             return false;
         }
-        credit -= cost + (startsFrame ? FRAME_COST : 0);
+        int price = cost + (startsFrame ? FRAME_COST : 0);
+        credit -= price;
+        untimedPrice += price;
         return true;
+    }
+
+    /**
+     * Charges what the copies since the last call took beyond their price. Thousands of connections do not fit the processor's cache,
+     * and at the price alone their key would earn credit faster than the loop could spend it.
+     */
+    void chargeTime(long nanos) {
+        credit -= Math.clamp(nanos / NANOS_PER_COPY, untimedPrice, MOST_TIMES_THE_PRICE * untimedPrice) - untimedPrice;
+        untimedPrice = 0;
     }
 
     /** Of the copy that it has just afforded. */

@@ -175,7 +175,7 @@ public final class Gateway implements Agent {
         Venue venue = backend.venue();
         api.standsBy = standsBy();
         if (venue != null && services == null && !api.standsBy) {
-            services = new Services(backend, venue, lease, api.memory, api.limits, platform::crowdedShare);
+            services = new Services(backend, venue, lease, api.memory, api.limits, platform);
             graceEndNanos = nowNanos + START_GRACE_NANOS;
         }
         long due = IDLE;

@@ -81,7 +81,7 @@ final class Reports implements Agent {
         this.crowdClock = crowdClock;
         tail = new Tail(shardCount + 1, catchUpBytes / TAIL_PART, tailNanos);
         interest = new SubscribedPartitions(backend, tail::forgetAll);
-        router = new EntryRouter(index, all, stopwatch);
+        router = new EntryRouter(index, all, stopwatch, crowdClock.real);
         this.shardCount = shardCount;
         shards = new ShardFeeds[shardCount + 1];
         horizon = new CursorHorizon(place -> shards[place].liveStream(), probe.partitionToAsk);

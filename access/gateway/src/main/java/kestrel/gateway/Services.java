@@ -3,11 +3,11 @@ package kestrel.gateway;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.function.DoubleSupplier;
 import java.util.function.IntSupplier;
 import java.util.stream.IntStream;
 import kestrel.platform.Agent;
 import kestrel.platform.MemoryBudget;
+import kestrel.platform.Platform;
 import kestrel.protocol.Key;
 import kestrel.protocol.Venue;
 import kestrel.protocol.client.GatewayMessage;
@@ -34,13 +34,7 @@ final class Services implements Agent {
     private final Map<String, Key> keys = new HashMap<>();
     private Venue venue;
 
-    Services(
-            Backend backend,
-            Venue venue,
-            Lease lease,
-            MemoryBudget memory,
-            Limits limits,
-            DoubleSupplier starvedShare) {
+    Services(Backend backend, Venue venue, Lease lease, MemoryBudget memory, Limits limits, Platform platform) {
         this.backend = backend;
         this.lease = lease;
         this.venue = venue;
@@ -52,7 +46,7 @@ final class Services implements Agent {
                 newProbe(() -> reachedPartition(0)),
                 memory.catchUpBytes(),
                 limits.tail().toNanos(),
-                new FanOutClock(starvedShare));
+                new FanOutClock(platform::nanos, platform::crowdedShare));
         freshness = new Freshness(backend, forwarder, () -> reachedPartition(1));
         reach = new LogReachability(backend, ledger() + 1, this::reachedLogs);
         backend.answerOtherGateways(

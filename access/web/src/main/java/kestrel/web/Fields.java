@@ -36,7 +36,17 @@ final class Fields implements TermsReader.Stated {
             .disable(JsonFactory.Feature.CANONICALIZE_PROPERTY_NAMES)
             .build();
 
-    private final @Nullable String[] values = new String[Field.ALL.size()];
+    private static final int SAFE_DIGITS = 18;
+    private static final String[] NO_VALUES = {};
+    private static final byte[] NO_SOURCE = {};
+    private static final int[] NO_SPANS = {};
+
+    /** By field. It is empty if {@link PlainJson} has read them. */
+    private final @Nullable String[] values;
+    /** Otherwise these are the object's bytes, and where the value of each field that is present lies in them. */
+    private final byte[] source;
+
+    private final int[] spans;
     /** What is wrong with one operation of a stream. It fails in its turn, so that the error names it and spares the others. */
     private @Nullable String fault;
 
@@ -46,6 +56,21 @@ final class Fields implements TermsReader.Stated {
     private List<String> bids = List.of();
     private List<String> asks = List.of();
     private int heldBytes = EMPTY_BYTES;
+
+    Fields() {
+        values = new String[Field.ALL.size()];
+        source = NO_SOURCE;
+        spans = NO_SPANS;
+    }
+
+    Fields(byte[] source, int[] spans, long present, long unquoted) {
+        this.source = source;
+        this.spans = spans;
+        this.present = present;
+        this.unquoted = unquoted;
+        values = NO_VALUES;
+        heldBytes += source.length;
+    }
 
     static Fields ofQuery(Map<String, List<String>> parameters) {
         Fields fields = new Fields();
@@ -148,7 +173,11 @@ final class Fields implements TermsReader.Stated {
 
     /** As it was written, whether a string or a number. */
     String raw(Field field) {
-        String value = values[field.ordinal()];
+        if (isInSource(field)) {
+            int span = spanOf(field);
+            return Vocabulary.text(source, PlainJson.startOf(span), PlainJson.startOf(span) + PlainJson.lengthOf(span));
+        }
+        String value = has(field) ? values[field.ordinal()] : null;
         if (value == null) {
             throw HttpError.malformed(field.word + " is missing");
         }
@@ -183,7 +212,15 @@ final class Fields implements TermsReader.Stated {
 
     /** Also from a string, for languages whose numbers have fewer than 63 bits. */
     long count(Field field) {
-        return count(field, raw(field));
+        int span = isInSource(field) && isNumber(field) ? spanOf(field) : 0;
+        if (span == 0 || PlainJson.lengthOf(span) > SAFE_DIGITS) {
+            return count(field, raw(field));
+        }
+        long value = 0;
+        for (int at = PlainJson.startOf(span), left = PlainJson.lengthOf(span); left > 0; at++, left--) {
+            value = value * 10 + (source[at] - '0');
+        }
+        return value;
     }
 
     long count(Field field, long least, long most, long otherwise) {
@@ -231,6 +268,14 @@ final class Fields implements TermsReader.Stated {
             throw HttpError.malformed(field.word + " must be one of " + String.join(", ", field.choices()));
         }
         return constants.get(index);
+    }
+
+    private boolean isInSource(Field field) {
+        return spans.length > 0 && has(field);
+    }
+
+    private int spanOf(Field field) {
+        return spans[Long.bitCount(present & (field.bit() - 1))];
     }
 
     private static Field fieldOf(TermsReader.Part part) {

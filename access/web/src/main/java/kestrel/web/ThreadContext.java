@@ -8,6 +8,7 @@ import java.nio.ByteBuffer;
 import java.nio.CharBuffer;
 import java.nio.charset.CharsetDecoder;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -30,6 +31,8 @@ import kestrel.protocol.payout.PayoutWitness;
 /** What the connections on one of the API's threads share. */
 final class ThreadContext {
     private static final long CHECK_MILLIS = 200;
+    private static final int CHECKS_PER_TURN = 128;
+    private static final int TURNS_PER_ROUND = 32;
     private static final int CLIENT_BYTES = 12 << 10;
     private static final int SHARD_BYTES = 192;
 
@@ -53,9 +56,12 @@ final class ThreadContext {
     final byte[] scratch = new byte[Limits.BODY_BYTES];
 
     final Cursors cursors = new Cursors();
+    final PlainJson plainJson = new PlainJson();
     final ReadTurns readTurns = new ReadTurns();
 
     private final Set<Watched> watched = new LinkedHashSet<>();
+    private final ArrayDeque<Watched> unchecked = new ArrayDeque<>();
+    private final ScheduledExecutorService timer;
     private final Map<Use, KeySession> sessions = new HashMap<>();
     private final Json json = new Json();
     private final CharsetDecoder utf8 = StandardCharsets.UTF_8.newDecoder();
@@ -64,6 +70,7 @@ final class ThreadContext {
 
     ThreadContext(ApiLoop loop, List<Route> routes, Prices prices, LedgerPages ledger, ScheduledExecutorService timer) {
         this.loop = loop;
+        this.timer = timer;
         memory = loop.apis().memory();
         this.routes = routes;
         this.prices = prices;
@@ -164,10 +171,31 @@ final class ThreadContext {
         Stall.between(checkedNanos, nowNanos, TimeUnit.MILLISECONDS.toNanos(CHECK_MILLIS))
                 .ifPresent(stall -> watched.forEach(connection -> connection.excuse(stall)));
         checkedNanos = nowNanos;
-        List.copyOf(watched).forEach(connection -> connection.attempt(() -> connection.check(nowNanos)));
+        if (unchecked.isEmpty()) {
+            unchecked.addAll(watched);
+            checkSome();
+        }
         sessions.values().removeIf(session -> session.check(nowNanos));
         // So that one large answer is not kept for ever.
         var _ = json();
+    }
+
+    /** A crowd is checked over many turns, since thousands at once would hold up the thread for milliseconds. */
+    private void checkSome() {
+        // Not the present time: a stall since then has yet to be excused.
+        long nowNanos = checkedNanos;
+
+        for (int left = Math.max(CHECKS_PER_TURN, watched.size() / TURNS_PER_ROUND);
+                left > 0 && !unchecked.isEmpty();
+                left--) {
+            Watched next = unchecked.removeFirst();
+            if (watched.contains(next)) {
+                next.attempt(() -> next.check(nowNanos));
+            }
+        }
+        if (!unchecked.isEmpty()) {
+            var _ = timer.schedule(() -> loop.post(this::checkSome), 1, TimeUnit.MILLISECONDS);
+        }
     }
 
     PayoutWitness witness() {

@@ -121,7 +121,8 @@ final class TradingStream implements WebSocket.Stream, ReportListener, StreamCal
         int length = message.readableBytes();
         message.readBytes(shift.scratch, 0, length);
         try {
-            List<Fields> operations = Fields.parse(shift.scratch, length, true);
+            List<Fields> plain = shift.plainJson.parse(shift.scratch, length);
+            List<Fields> operations = plain != null ? plain : Fields.parse(shift.scratch, length, true);
             operations.removeIf(this::serveIfRenewal);
             backlog.add(operations, length);
         } catch (HttpError e) {

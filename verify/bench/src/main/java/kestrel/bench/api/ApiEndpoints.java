@@ -21,8 +21,10 @@ import kestrel.pipeline.spec.ProcessSpec;
 import kestrel.platform.Address;
 import kestrel.platform.Tls;
 import kestrel.protocol.Listing;
+import kestrel.protocol.Pair;
 import kestrel.runtime.Pem;
 import kestrel.runtime.Transport;
+import org.agrona.collections.Long2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
 /** Where, and with which key, a run's clients reach their API. Safe from any thread. */
@@ -33,6 +35,7 @@ public final class ApiEndpoints {
     public final Credential key;
 
     final Markets markets;
+    final Long2ObjectHashMap<Pair> pairsByWord;
     private final ApiKind api;
     private final List<ProcessSpec> gateways;
     private final @Nullable SslContext tls;
@@ -43,6 +46,7 @@ public final class ApiEndpoints {
         this.gateways = gateways;
         key = folder.operator();
         markets = new Markets(listing);
+        pairsByWord = JsonScanner.byWord(listing.latestPairs(), Pair::name);
         tls = api == ApiKind.BINARY ? null : trusting(folder.spec().tls());
     }
 
@@ -52,6 +56,7 @@ public final class ApiEndpoints {
         placed = other.placed;
         gateways = other.gateways;
         markets = other.markets;
+        pairsByWord = other.pairsByWord;
         tls = other.tls;
     }
 

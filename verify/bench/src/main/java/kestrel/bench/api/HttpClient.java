@@ -10,7 +10,6 @@ import kestrel.client.Event;
 import kestrel.client.Report;
 import kestrel.client.TextBuffer;
 import kestrel.protocol.funds.Balance;
-import tools.jackson.core.JsonParser;
 
 /**
  * Posts each request, and hears its results on the private stream. Connections may overtake each other, so a cancel or
@@ -106,11 +105,7 @@ final class HttpClient extends StreamClient {
         /** A refusal speaks only for its own copy. While another may be on its way, only a final answer will do. */
         @Override
         public void onAnswer(int status, byte[] body) {
-            Report answer;
-            try (JsonParser in = JsonCodec.JSON.createParser(body)) {
-                in.nextToken();
-                answer = wording.read(in);
-            }
+            Report answer = wording.read(new JsonScanner().wrap(body));
             open.inDoubt |= answer.event == Event.UNKNOWN;
             if (isRetryable(status, body) && open.inDoubt) {
                 if (!open.answered) {

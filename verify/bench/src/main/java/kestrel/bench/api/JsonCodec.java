@@ -1,10 +1,7 @@
 package kestrel.bench.api;
 
-import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
-import java.util.stream.Collectors;
 import kestrel.client.Event;
 import kestrel.client.Markets;
 import kestrel.client.Report;
@@ -17,8 +14,7 @@ import kestrel.protocol.Request;
 import kestrel.protocol.Side;
 import kestrel.protocol.Words;
 import kestrel.protocol.funds.Balance;
-import org.jspecify.annotations.Nullable;
-import tools.jackson.core.JsonParser;
+import org.agrona.collections.Long2ObjectHashMap;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
@@ -26,23 +22,50 @@ import tools.jackson.databind.json.JsonMapper;
 final class JsonCodec {
     static final JsonMapper JSON = new JsonMapper();
 
-    private static final Map<String, Event> EVENTS = byWord(Event.values());
-    private static final Map<String, Side> SIDES = byWord(Side.values());
-    private static final Map<String, Reason> REASONS = byWord(Reason.values());
-    private static final Map<String, Outcome> OUTCOMES = byWord(Outcome.values());
+    private static final Long2ObjectHashMap<Event> EVENTS = byWord(Event.values());
+    private static final Long2ObjectHashMap<Side> SIDES = byWord(Side.values());
+    private static final Long2ObjectHashMap<Reason> REASONS = byWord(Reason.values());
+    private static final Long2ObjectHashMap<Outcome> OUTCOMES = byWord(Outcome.values());
+
+    private static final Long2ObjectHashMap<Name> NAMES = byWord(Name.values());
+    private static final Long2ObjectHashMap<Liquidity> LIQUIDITIES = byWord(Liquidity.values());
+
+    /** The fields of a report that a run needs. */
+    private enum Name {
+        EVENT,
+        ACCOUNT,
+        CLIENT_ORDER_ID,
+        PAIR,
+        SIDE,
+        PAIR_SEQ,
+        TRADE_SEQ,
+        LIQUIDITY,
+        REASON,
+        PRICE,
+        QUANTITY,
+        LOCKED,
+        FEE
+    }
+
+    private enum Liquidity {
+        MAKER,
+        TAKER
+    }
 
     /** Whether the last report read was an {@code accepted} that does not say what was locked. */
     boolean lacksLocked;
 
     private final Markets markets;
+    private final Long2ObjectHashMap<Pair> pairs;
     private final Report report = new Report();
-    private final StringBuilder price = new StringBuilder();
-    private final StringBuilder quantity = new StringBuilder();
-    private final StringBuilder locked = new StringBuilder();
-    private final StringBuilder fee = new StringBuilder();
+    private final JsonScanner.Text price = new JsonScanner.Text();
+    private final JsonScanner.Text quantity = new JsonScanner.Text();
+    private final JsonScanner.Text locked = new JsonScanner.Text();
+    private final JsonScanner.Text fee = new JsonScanner.Text();
 
-    JsonCodec(Markets markets) {
-        this.markets = markets;
+    JsonCodec(ApiEndpoints endpoints) {
+        markets = endpoints.markets;
+        pairs = endpoints.pairsByWord;
     }
 
     /** Writes the fields, and the closing brace. */
@@ -83,35 +106,35 @@ final class JsonCodec {
         out.put('}');
     }
 
-    /** Reads the object at whose start the parser stands, into a reused report. With no event it is {@code unknown}. */
-    Report read(JsonParser in) {
+    /** Reads the object at whose start the scanner stands, into a reused report. With no event it is {@code unknown}. */
+    Report read(JsonScanner in) {
         report.start(Event.UNKNOWN, 0, 0, 0);
-        String reason = "";
-        price.setLength(0);
-        quantity.setLength(0);
-        locked.setLength(0);
-        fee.setLength(0);
-        for (String name = in.nextName(); name != null; name = in.nextName()) {
-            in.nextToken();
-            switch (name) {
-                case "event" -> report.event = Objects.requireNonNull(EVENTS.get(in.getString()));
-                case "account" -> report.account = in.getLongValue();
-                case "client_order_id" -> report.clientOrderId = in.getLongValue();
-                case "pair" -> report.pair = markets.pair(in.getString()).id();
-                case "side" -> report.side = SIDES.get(in.getString());
-                case "pair_seq" -> report.pairSeq = in.getLongValue();
-                case "trade_seq" -> report.tradeSeq = in.getLongValue();
-                case "liquidity" -> report.maker = in.getString().equals("maker");
-                case "reason" -> reason = in.getString();
-                case "price" -> copy(in, price);
-                case "quantity" -> copy(in, quantity);
-                case "locked" -> copy(in, locked);
-                case "fee" -> copy(in, fee);
-                default -> in.skipChildren();
+        long reason = 0;
+        price.clear();
+        quantity.clear();
+        locked.clear();
+        fee.clear();
+        while (in.hasMember()) {
+            switch (NAMES.get(in.name())) {
+                case EVENT -> report.event = Objects.requireNonNull(EVENTS.get(in.word()));
+                case ACCOUNT -> report.account = in.number();
+                case CLIENT_ORDER_ID -> report.clientOrderId = in.number();
+                case PAIR ->
+                    report.pair = Objects.requireNonNull(pairs.get(in.word())).id();
+                case SIDE -> report.side = SIDES.get(in.word());
+                case PAIR_SEQ -> report.pairSeq = in.number();
+                case TRADE_SEQ -> report.tradeSeq = in.number();
+                case LIQUIDITY -> report.maker = LIQUIDITIES.get(in.word()) == Liquidity.MAKER;
+                case REASON -> reason = in.word();
+                case PRICE -> in.text(price);
+                case QUANTITY -> in.text(quantity);
+                case LOCKED -> in.text(locked);
+                case FEE -> in.text(fee);
+                case null -> in.skipValue();
             }
         }
         report.outcome = report.event == Event.DONE ? OUTCOMES.get(reason) : null;
-        report.reason = report.event == Event.DONE ? null : reason(reason);
+        report.reason = report.event == Event.DONE ? null : REASONS.get(reason);
         report.price = price.isEmpty() ? 0 : markets.ticks(report.pair, price);
         report.quantity = quantity.isEmpty() ? 0 : markets.lots(report.pair, quantity);
         if (report.side != null) {
@@ -120,10 +143,6 @@ final class JsonCodec {
         }
         lacksLocked = report.event == Event.ACCEPTED && locked.isEmpty();
         return report;
-    }
-
-    static @Nullable Reason reason(String word) {
-        return REASONS.get(word);
     }
 
     List<Balance> balances(JsonNode answer) {
@@ -151,11 +170,7 @@ final class JsonCodec {
                 : markets.units(asset, amount);
     }
 
-    private static void copy(JsonParser in, StringBuilder to) {
-        to.append(in.getStringCharacters(), in.getStringOffset(), in.getStringLength());
-    }
-
-    private static <E extends Enum<E>> Map<String, E> byWord(E[] constants) {
-        return Arrays.stream(constants).collect(Collectors.toUnmodifiableMap(Words::of, constant -> constant));
+    private static <E extends Enum<E>> Long2ObjectHashMap<E> byWord(E[] constants) {
+        return JsonScanner.byWord(List.of(constants), Words::of);
     }
 }

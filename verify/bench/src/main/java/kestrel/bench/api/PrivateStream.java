@@ -13,6 +13,7 @@ import io.netty.handler.codec.http.websocketx.TextWebSocketFrame;
 import io.netty.handler.codec.http.websocketx.WebSocketClientProtocolConfig;
 import io.netty.handler.codec.http.websocketx.WebSocketClientProtocolHandler;
 import io.netty.handler.codec.http.websocketx.WebSocketFrame;
+import java.nio.charset.StandardCharsets;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -24,10 +25,10 @@ import kestrel.client.Report;
 import kestrel.client.TextBuffer;
 import kestrel.pipeline.spec.Endpoints;
 import kestrel.platform.Address;
+import kestrel.protocol.Words;
 import kestrel.protocol.client.Accounts;
+import org.agrona.collections.Long2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
-import tools.jackson.core.JsonParser;
-import tools.jackson.core.JsonToken;
 import tools.jackson.databind.JsonNode;
 
 /** Keeps a WebSocket open to some gateway, resuming from the last cursor under one session name. */
@@ -42,6 +43,18 @@ final class PrivateStream {
     }
 
     private record Call(String message, CompletableFuture<JsonNode> reply) {}
+
+    /** Names of fields and types of messages. */
+    private enum Word {
+        TYPE,
+        CURSOR,
+        REPORTS,
+        READY
+    }
+
+    private static final Long2ObjectHashMap<Word> WORDS = JsonScanner.byWord(List.of(Word.values()), Words::of);
+    /** One buffer for all of a thread's streams stays in the processor's cache. */
+    private static final ThreadLocal<byte[]> RECEIVED = ThreadLocal.withInitial(() -> new byte[0]);
 
     private static final long WATCH_MILLIS = 50;
     private static final long IDLE_WATCH_MILLIS = 15_000;
@@ -65,8 +78,9 @@ final class PrivateStream {
     private final Map<Long, Call> calls = new LinkedHashMap<>();
     private @Nullable Line line;
     private int gateway;
-    private final StringBuilder cursor = new StringBuilder();
-    private byte[] received = {};
+    private final JsonScanner in = new JsonScanner();
+    private final JsonScanner.Text text = new JsonScanner.Text();
+    private byte[] cursor = {};
     private String problem = "no gateway has answered yet";
     private long lastCallId;
     private long connections;
@@ -194,7 +208,7 @@ final class PrivateStream {
         Line() {
             Accounts.Slice slice = seat.accounts();
             String query = "?session=" + session + "&accounts=" + slice.first() + "-" + slice.last()
-                    + (cursor.isEmpty() ? "" : "&cursor=" + cursor);
+                    + (cursor.length == 0 ? "" : "&cursor=" + new String(cursor, StandardCharsets.US_ASCII));
             var config = WebSocketClientProtocolConfig.newBuilder()
                     .webSocketUri("ws://gateway/v1/stream" + query)
                     .customHeaders(
@@ -272,33 +286,33 @@ final class PrivateStream {
         }
 
         private void onMessage(ByteBuf message) {
-            String type = "";
             int length = message.readableBytes();
-            received = received.length < length ? new byte[2 * length] : received;
+            if (RECEIVED.get().length < length) {
+                RECEIVED.set(new byte[2 * length]);
+            }
+            byte[] received = RECEIVED.get();
             message.readBytes(received, 0, length);
-            try (JsonParser in = JsonCodec.JSON.createParser(received, 0, length)) {
-                in.nextToken();
-                for (String name = in.nextName(); name != null; name = in.nextName()) {
-                    in.nextToken();
-                    switch (name) {
-                        case "type" -> type = in.getString();
-                        case "cursor" ->
-                            cursor.delete(0, cursor.length())
-                                    .append(in.getStringCharacters(), in.getStringOffset(), in.getStringLength());
-                        case "reports" -> readReports(in);
-                        default -> in.skipChildren();
+            Word type = null;
+            for (in.wrap(received); in.hasMember(); ) {
+                switch (WORDS.get(in.name())) {
+                    case TYPE -> type = WORDS.get(in.word());
+                    case CURSOR -> {
+                        in.text(text);
+                        cursor = text.copy(cursor);
                     }
+                    case REPORTS -> readReports();
+                    case null, default -> in.skipValue();
                 }
             }
-            switch (type) {
-                case "reports" -> {}
-                case "ready" -> onReady();
-                default -> onAnswer(type, JsonCodec.JSON.readTree(received, 0, length));
+            if (type == Word.READY) {
+                onReady();
+            } else if (type != Word.REPORTS) {
+                onAnswer(JsonCodec.JSON.readTree(received, 0, length));
             }
         }
 
-        private void readReports(JsonParser in) {
-            while (in.nextToken() == JsonToken.START_OBJECT) {
+        private void readReports() {
+            while (in.hasMember()) {
                 Report report = wording.read(in);
                 // A stream takes whole ranges, and a sender may have only one partition's accounts in its own.
                 if (seat.accounts().contains(report.account)) {
@@ -319,10 +333,10 @@ final class PrivateStream {
             whenReady.complete(true);
         }
 
-        private void onAnswer(String type, JsonNode message) {
+        private void onAnswer(JsonNode message) {
             int status = message.path("status").asInt(0);
             Call call = calls.get(message.path("id").asLong(0));
-            if (call != null && type.equals("reply")) {
+            if (call != null && message.path("type").asString().equals("reply")) {
                 calls.remove(message.required("id").asLong());
                 call.reply.complete(message);
             } else if (status != 408 && status != 429 && status != 503 && status != 504) {

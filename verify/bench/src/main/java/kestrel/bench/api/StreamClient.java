@@ -12,7 +12,7 @@ abstract class StreamClient implements ApiClient, PrivateStream.Owner {
 
     StreamClient(ApiEndpoints entrance, ClientContext seat) {
         this.seat = seat;
-        wording = new JsonCodec(entrance.markets);
+        wording = new JsonCodec(entrance);
         requests = new OpenRequests(seat.listener(), this::onAnswered);
         stream = new PrivateStream(entrance, seat, wording, this);
     }

@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
 
 /** One API's listening socket. It deals connections to the API's threads in turn, starting them as needed. */
 final class Port extends ChannelInboundHandlerAdapter {
-    private static final int BACKLOG = 4096;
+    private static final int BACKLOG = 16_384;
     private static final long ACCEPT_RETRY_MILLIS = 250;
 
     private static final int LEAST_READ_BYTES = 512;

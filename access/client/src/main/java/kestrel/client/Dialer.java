@@ -295,9 +295,7 @@ final class Dialer {
         dialNanos = platform.nanos() + pause / 2 + platform.random().nextLong(pause / 2 + 1);
     }
 
-    private static boolean isLeaving(int impairment) {
-        return impairment % GatewayMessage.Status.PARTITION_IMPAIRMENT >= GatewayMessage.Status.LEAVING_IMPAIRMENT;
-    }
+    
 
     private final class Line implements Connection.Listener {
         final int index;
@@ -552,9 +550,9 @@ final class Dialer {
                 case GatewayMessage.Status status
                 when standby == this -> {
                     paceNanos = status.paceMillis() * MILLI;
-                    if (isLeaving(status.impairment())) {
-                        onClose("it is stopping");
-                    }
+                    if (current != null && status.impairment() > current.impairment) {
+onClose("worse than the one in use");
+}
                 }
                 case GatewayMessage.Status status
                 when isLoggedOn -> {
@@ -596,7 +594,7 @@ final class Dialer {
             } else if (standby == null
                     && standbyNeed != null
                     && index < nearGateways
-                    && !isLeaving(level)
+                    && level <= current.impairment
                     && standbyNeed.isNeeded(platform.nanos(), current.paceNanos)) {
                 candidates.remove(this);
                 standby = this;

@@ -13,11 +13,13 @@ final class Cursors {
     /** Version 1 had no stamps, and version 2 no history or transfer lane. */
     private static final int VERSION = 3;
 
-    private static final Base64.Encoder BASE_64 = Base64.getUrlEncoder().withoutPadding();
+    private static final int LENGTHS = 128;
+private static final Base64.Encoder BASE_64 = Base64.getUrlEncoder().withoutPadding();
 
     private final Encoder scratch = new Encoder();
-    // The encoder takes only whole arrays. A cursor's length seldom changes.
-    private byte[] plain = {};
+    /** The encoder takes only whole arrays, and cursors differ by a few bytes in length. */
+private final byte[][] plainByLength = new byte[LENGTHS][0];
+
     private byte[] text = {};
 
     /** Writes the field {@code cursor}. */
@@ -26,8 +28,10 @@ final class Cursors {
         cursor.writeStamps(scratch);
         cursor.writeLane(scratch.signed(cursor.history()));
         scratch.i32(Bytes.crc32c(scratch.array(), 0, scratch.size()));
+        byte[] plain = plainByLength[scratch.size() % LENGTHS];
         if (plain.length != scratch.size()) {
             plain = new byte[scratch.size()];
+            plainByLength[plain.length % LENGTHS] = plain;
             text = text.length < 2 * plain.length ? new byte[4 * plain.length] : text;
         }
         System.arraycopy(scratch.array(), 0, plain, 0, plain.length);

@@ -1,5 +1,6 @@
 package kestrel.runtime;
 
+import java.util.ArrayDeque;
 import io.netty.buffer.PooledByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelException;
@@ -45,9 +46,12 @@ final class SocketNetwork implements Network {
     /** A crowd's connections stay on the loop's own thread, which is quicker, while it has fewer sockets than this. */
     static final int FEW_SOCKETS = 96;
 
-    private static final int SOCKET_THREADS = Math.clamp(Runtime.getRuntime().availableProcessors() / 5, 1, 4);
-    /** Each arrival soon costs the loop some 100 µs more, so this bounds its turns while a crowd comes. */
-    private static final int ACCEPTS_PER_TURN = 24;
+    private static final int SOCKET_THREADS = Math.clamp(Runtime.getRuntime().availableProcessors() / 5, 1, 6);
+    /** The kernel's queue must not overflow, since a client that it drops tries again only after a second. */
+    private static final int ACCEPTS_PER_TURN = 128;
+    /** Each of a crowd's sockets costs the loop some 100 µs once it is read, so this bounds the turns while a crowd arrives. */
+    private static final int ADOPTIONS_PER_TURN = 24;
+
 
     private static final int ACCEPT_BACKLOG = 16_384;
     private static final int CONNECT_TIMEOUT_MILLIS = 3000;
@@ -66,7 +70,9 @@ final class SocketNetwork implements Network {
         ResourceLeakDetector.setLevel(ResourceLeakDetector.Level.DISABLED);
     }
 
-    private final EventLoop loop;
+    private record Arrival(Channel server, Channel channel, Acceptor acceptor) {}
+
+private final EventLoop loop;
     private final EventLoopGroup netty;
     private final EventLoop.Options options;
     private final Transport transport;
@@ -79,7 +85,10 @@ final class SocketNetwork implements Network {
     /** Of accepted sockets, oldest first. */
     private final SequencedSet<SocketConnection> handshakes = new LinkedHashSet<>();
 
-    private final int maxHandshakes;
+    /** A crowd's sockets that have been accepted and are not read yet. */
+private final ArrayDeque<Arrival> arrivals = new ArrayDeque<>();
+
+private final int maxHandshakes;
     private final List<SocketConnection> unflushed = new ArrayList<>();
     private final Map<Tls, Network> secured = new HashMap<>();
     private final Pacer pacer =
@@ -170,6 +179,16 @@ final class SocketNetwork implements Network {
         handshakes.remove(connection);
     }
 
+    private void adoptArrivals() {
+        for (int left = ADOPTIONS_PER_TURN; left > 0 && !arrivals.isEmpty(); left--) {
+            Arrival next = arrivals.removeFirst();
+            nextSocketThread().adopt(next.channel, next.acceptor.listeners.get(), next.acceptor.tls);
+            if (arrivals.size() == ACCEPT_BACKLOG - 1) {
+                next.server.config().setAutoRead(true);
+            }
+        }
+    }
+
     private SocketThread nextSocketThread() {
         if (socketThreads.size() < SOCKET_THREADS) {
             socketThreads.add(new SocketThread(loop, "sockets-" + socketThreads.size(), options));
@@ -234,13 +253,14 @@ final class SocketNetwork implements Network {
      * sender may have been waiting for room.
      */
     long flush() {
+adoptArrivals();
         for (int i = 0; i < socketThreads.size(); i++) {
             socketThreads.get(i).flush();
         }
         for (int i = 0; i < linkChannels.size(); i++) {
             linkChannels.get(i).dispatch();
         }
-        long dueNanos = Agent.IDLE;
+        long dueNanos = arrivals.isEmpty() ? Agent.IDLE : 0;
         int kept = 0;
         for (int i = 0; i < unflushed.size(); i++) {
             SocketConnection connection = unflushed.get(i);
@@ -262,7 +282,8 @@ final class SocketNetwork implements Network {
             link.close();
         }
         List.copyOf(channels).forEach(SocketNetwork::shut);
-        socketThreads.forEach(SocketThread::close);
+        arrivals.forEach(arrival -> arrival.channel.unsafe().closeForcibly());
+socketThreads.forEach(SocketThread::close);
         reads.release();
     }
 
@@ -384,7 +405,8 @@ final class SocketNetwork implements Network {
             }
             try {
                 if (crowd && channels.size() >= FEW_SOCKETS) {
-                    nextSocketThread().adopt(channel, listeners.get(), tls);
+                    arrivals.add(new Arrival(context.channel(), channel, this));
+                    context.channel().config().setAutoRead(arrivals.size() < ACCEPT_BACKLOG);
                 } else {
                     accept(channel, listeners.get(), tls);
                 }

@@ -295,8 +295,6 @@ final class Dialer {
         dialNanos = platform.nanos() + pause / 2 + platform.random().nextLong(pause / 2 + 1);
     }
 
-    
-
     private final class Line implements Connection.Listener {
         final int index;
         final Connection connection;
@@ -551,8 +549,8 @@ final class Dialer {
                 when standby == this -> {
                     paceNanos = status.paceMillis() * MILLI;
                     if (current != null && status.impairment() > current.impairment) {
-onClose("worse than the one in use");
-}
+                        onClose("worse than the one in use");
+                    }
                 }
                 case GatewayMessage.Status status
                 when isLoggedOn -> {

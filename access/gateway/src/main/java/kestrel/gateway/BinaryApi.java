@@ -68,6 +68,8 @@ final class BinaryApi implements Agent {
     Services services;
 
     boolean standsBy;
+    /** How many connections have subscribed or sent funds anything. The others are standbys, or are logging on. */
+    int inUse;
     /** It takes no more logons. */
     boolean isLeaving;
     /** It takes no more frames. */

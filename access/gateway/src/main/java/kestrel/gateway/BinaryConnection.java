@@ -52,6 +52,7 @@ final class BinaryConnection implements Connection.Listener, Caller, ReportSink 
     private GatewayMessage.@Nullable Synced synced;
 
     private boolean turningAway;
+    private boolean isInUse;
 
     private int copyCost = 1;
     private int toldImpairment;
@@ -95,8 +96,11 @@ final class BinaryConnection implements Connection.Listener, Caller, ReportSink 
                 logOn(type == Frames.FUNDS ? null : ClientMessage.read(type, in));
             } else if (type != Frames.FUNDS) {
                 onMessage(loggedOn, ClientMessage.read(type, in));
-            } else if (!loggedOn.route.forward(in.count(), in)) {
-                close(Closure.NOT_READY, "the link to funds is full");
+            } else {
+                use();
+                if (!loggedOn.route.forward(in.count(), in)) {
+                    close(Closure.NOT_READY, "the link to funds is full");
+                }
             }
         } catch (MalformedException e) {
             close(Closure.MALFORMED, String.valueOf(e.getMessage()));
@@ -338,6 +342,13 @@ final class BinaryConnection implements Connection.Listener, Caller, ReportSink 
         }
     }
 
+    private void use() {
+        if (!isInUse && connection != null) {
+            isInUse = true;
+            api.inUse++;
+        }
+    }
+
     private void logOn(@Nullable ClientMessage first) {
         if (!(first instanceof ClientMessage.Logon logon)) {
             close(Closure.BAD_KEY, "the first frame must be a logon, with a key");
@@ -418,6 +429,7 @@ final class BinaryConnection implements Connection.Listener, Caller, ReportSink 
             case ClientMessage.Ping _ -> sendStatus();
             case ClientMessage.Subscribe(Accounts accounts, ReportCursor cursor, boolean withNotices, int cost)
             when subscription == null -> {
+                use();
                 copyCost = cost;
                 subscribe(user, accounts.within(user.key.firstAccount(), user.key.lastAccount()), cursor, withNotices);
             }
@@ -499,6 +511,8 @@ final class BinaryConnection implements Connection.Listener, Caller, ReportSink 
         }
         connection = null;
         api.remove(this);
+        api.inUse -= isInUse ? 1 : 0;
+        isInUse = false;
         if (holder != null) {
             holder.close();
         }

@@ -158,7 +158,7 @@ public final class Gateway implements Agent {
         boolean reachesFunds =
                 services != null && (services.forwarder.unreachablePartitions() == 0 || isStalled.getAsBoolean());
         out.add(Vital.READY, live && !stopping && !isDegraded.getAsBoolean() && reachesFunds && !isOutdone());
-        out.add(Vital.GATEWAY_CONNECTIONS, connections());
+        out.add(Vital.GATEWAY_CONNECTIONS, api.inUse);
         if (services != null) {
             out.add(Vital.GATEWAY_UNREACHABLE_PARTITIONS, services.forwarder.unreachablePartitions());
             out.add(Vital.GATEWAY_UNREACHABLE_SHARDS, services.reports.unreachableShards());

@@ -14,11 +14,11 @@ final class Cursors {
     private static final int VERSION = 3;
 
     private static final int LENGTHS = 128;
-private static final Base64.Encoder BASE_64 = Base64.getUrlEncoder().withoutPadding();
+    private static final Base64.Encoder BASE_64 = Base64.getUrlEncoder().withoutPadding();
 
     private final Encoder scratch = new Encoder();
     /** The encoder takes only whole arrays, and cursors differ by a few bytes in length. */
-private final byte[][] plainByLength = new byte[LENGTHS][0];
+    private final byte[][] plainByLength = new byte[LENGTHS][0];
 
     private byte[] text = {};
 

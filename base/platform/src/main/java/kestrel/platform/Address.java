@@ -1,7 +1,11 @@
 package kestrel.platform;
 
+import java.util.regex.Pattern;
+
 /** Where a process listens. */
 public record Address(String host, int port) {
+    private static final Pattern LOOPBACK = Pattern.compile("127(\\.[0-9]{1,3}){3}|localhost|::1");
+
     public Address {
         if (host.isBlank() || port < 0 || port > 65_535) {
             throw new IllegalArgumentException("not a host and port: " + host + ":" + port);
@@ -18,7 +22,7 @@ public record Address(String host, int port) {
 
     /** Judged by the text alone, with no look-up. */
     public boolean isLoopback() {
-        return host.matches("127(\\.[0-9]{1,3}){3}|localhost|::1");
+        return LOOPBACK.matcher(host).matches();
     }
 
     @Override

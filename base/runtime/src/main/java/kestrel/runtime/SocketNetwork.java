@@ -1,6 +1,5 @@
 package kestrel.runtime;
 
-import java.util.ArrayDeque;
 import io.netty.buffer.PooledByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelException;
@@ -17,6 +16,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.management.ManagementFactory;
 import java.net.InetSocketAddress;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -52,7 +52,6 @@ final class SocketNetwork implements Network {
     /** Each of a crowd's sockets costs the loop some 100 µs once it is read, so this bounds the turns while a crowd arrives. */
     private static final int ADOPTIONS_PER_TURN = 24;
 
-
     private static final int ACCEPT_BACKLOG = 16_384;
     private static final int CONNECT_TIMEOUT_MILLIS = 3000;
     private static final long ACCEPT_RETRY_MILLIS = 250;
@@ -72,7 +71,7 @@ final class SocketNetwork implements Network {
 
     private record Arrival(Channel server, Channel channel, Acceptor acceptor) {}
 
-private final EventLoop loop;
+    private final EventLoop loop;
     private final EventLoopGroup netty;
     private final EventLoop.Options options;
     private final Transport transport;
@@ -86,9 +85,9 @@ private final EventLoop loop;
     private final SequencedSet<SocketConnection> handshakes = new LinkedHashSet<>();
 
     /** A crowd's sockets that have been accepted and are not read yet. */
-private final ArrayDeque<Arrival> arrivals = new ArrayDeque<>();
+    private final ArrayDeque<Arrival> arrivals = new ArrayDeque<>();
 
-private final int maxHandshakes;
+    private final int maxHandshakes;
     private final List<SocketConnection> unflushed = new ArrayList<>();
     private final Map<Tls, Network> secured = new HashMap<>();
     private final Pacer pacer =
@@ -253,7 +252,7 @@ private final int maxHandshakes;
      * sender may have been waiting for room.
      */
     long flush() {
-adoptArrivals();
+        adoptArrivals();
         for (int i = 0; i < socketThreads.size(); i++) {
             socketThreads.get(i).flush();
         }
@@ -283,7 +282,7 @@ adoptArrivals();
         }
         List.copyOf(channels).forEach(SocketNetwork::shut);
         arrivals.forEach(arrival -> arrival.channel.unsafe().closeForcibly());
-socketThreads.forEach(SocketThread::close);
+        socketThreads.forEach(SocketThread::close);
         reads.release();
     }
 

@@ -28,7 +28,8 @@ public enum Vital {
     ARCHIVE_FAILING("service", "Whether the last attempt to archive a segment failed."),
     ARCHIVE_DAMAGED("service", "Whether part of the archive is damaged or missing."),
     ARCHIVE_WAITING_SEGMENTS("service", "Sealed segments that are not yet in the archive."),
-    GATEWAY_CONNECTIONS("", "Connections in the binary protocol, those of the other doors included."),
+    GATEWAY_CONNECTIONS(
+            "", "Connections that carry a session in the binary protocol, the other APIs' included. Standbys do not."),
     GATEWAY_REQUESTS_TOTAL("", "Requests forwarded to funds, resends included."),
     GATEWAY_UNREACHABLE_PARTITIONS("", "Funds partitions whose leader the gateway does not reach."),
     GATEWAY_UNREACHABLE_SHARDS("", "Shards of which the gateway reaches no twin."),

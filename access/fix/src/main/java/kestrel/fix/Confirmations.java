@@ -4,12 +4,14 @@ import com.paritytrading.philadelphia.fix44.FIX44MsgTypes;
 import com.paritytrading.philadelphia.fix44.FIX44Tags;
 import java.util.ArrayDeque;
 import kestrel.apis.Stall;
+import kestrel.client.Proxy;
 import kestrel.fix.wire.Fields;
 
 /**
  * Asks a client to confirm what it has been sent, and <em>stalls</em> the session while too much is unconfirmed. A stalled
  * session takes neither requests nor reports, so its session store stops growing. A client handles messages in order, so its answer
- * to a TestRequest shows that it has all those before the question.
+ * to a TestRequest shows that it has all those before the question. That also answers a {@link Proxy}'s questions, so that a fired
+ * timer's fence stands until the client has heard of it.
  */
 final class Confirmations {
     private static final String PREFIX = "confirm-";
@@ -20,14 +22,25 @@ final class Confirmations {
     /** A gap fill may have taken the place of the last question, so a stalled session repeats it. */
     private static final long REPEAT_NANOS = 200_000_000;
 
+    /** The same for a fence's question, or its answer. */
+    private static final long FENCE_REPEAT_NANOS = 1_000_000_000;
+
     /** For a stalled session whose client neither reads nor confirms. */
     private static final long PATIENCE_NANOS = 10_000_000_000L;
 
+    /** {@code seq} is the TestRequest's MsgSeqNum. */
     private record Question(long seq, long position) {}
+
+    private record FenceQuestion(long seq, long number) {}
 
     private final MessageStore store;
     private final long limitBytes;
     private final ArrayDeque<Question> unanswered = new ArrayDeque<>();
+
+    /** Apart from the others, since an answer that is read ahead counts for these only in its turn. */
+    private final ArrayDeque<FenceQuestion> ofFences = new ArrayDeque<>(0);
+
+    private long fenceWaitsSinceNanos;
     private long askedPosition;
     private long confirmedPosition;
     private boolean stalled;
@@ -50,6 +63,11 @@ final class Confirmations {
         unanswered.clear();
         askedPosition = store.sessionStore.start();
         confirmedPosition = askedPosition;
+        if (!ofFences.isEmpty()) {
+            long number = ofFences.getLast().number;
+            ofFences.clear();
+            askForFence(number);
+        }
     }
 
     boolean isStalled() {
@@ -86,6 +104,21 @@ final class Confirmations {
         unanswered.add(new Question(seq, askedPosition));
     }
 
+    void askForFence(long number) {
+        ofFences.add(new FenceQuestion(store.nextSeq(), number));
+        ask();
+        fenceWaitsSinceNanos = 0;
+    }
+
+    /** The number of the latest fence's question that a confirmation of this message answers, or zero. */
+    long takeFenceAnswer(long confirmedSeq) {
+        long number = 0;
+        while (!ofFences.isEmpty() && ofFences.element().seq <= confirmedSeq) {
+            number = ofFences.remove().number;
+        }
+        return number;
+    }
+
     /** Returns the number of the message that it confirms, or zero. */
     long onHeartbeat(Fields message, long sentSeq) {
         String id = message.text(FIX44Tags.TestReqID, "");
@@ -106,6 +139,12 @@ final class Confirmations {
 
     /** Returns false if the client has kept the session stalled for too long. */
     boolean tick(long nowNanos, Outbound outbound) {
+        if (ofFences.isEmpty() || fenceWaitsSinceNanos == 0) {
+            fenceWaitsSinceNanos = nowNanos;
+        } else if (nowNanos - fenceWaitsSinceNanos > FENCE_REPEAT_NANOS) {
+            fenceWaitsSinceNanos = nowNanos;
+            ask();
+        }
         long reached = confirmedPosition + Math.min(outbound.position(), stalledPosition) + outbound.resentMessages();
         if (!stalled || reached != progress) {
             progress = reached;

@@ -8,6 +8,7 @@ import com.paritytrading.philadelphia.fix44.FIX44Tags;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.util.concurrent.TimeUnit;
+import java.util.regex.Pattern;
 import kestrel.client.Markets;
 import kestrel.client.Report;
 import kestrel.client.Step;
@@ -64,6 +65,7 @@ final class Execution {
     /** Short reports store their reasons as differences from this. */
     private static final String USUAL_REASON = "cancelled";
 
+    private static final Pattern LEVEL_NAME = Pattern.compile("[0-9]+\\.[BS]\\.[0-9]+");
     private static final Side[] SIDES = Side.values();
     private static final int AVERAGE_EXTRA_DIGITS = 8;
 
@@ -420,6 +422,10 @@ final class Execution {
                 text.put(maker ? 'M' : 'T').number(tradeSeq);
             default -> text.put('D').bytes(ownName.array(), ownName.size());
         };
+    }
+
+    static boolean namesLevel(CharSequence orderId) {
+        return LEVEL_NAME.matcher(orderId).matches();
     }
 
     boolean isNamed(String wanted) {

@@ -14,6 +14,7 @@ import kestrel.protocol.Outcome;
 import kestrel.protocol.PublicIds;
 import kestrel.protocol.Request;
 import kestrel.protocol.Side;
+import kestrel.protocol.TextIds;
 import kestrel.protocol.Words;
 import kestrel.protocol.client.MissedFill;
 import org.jspecify.annotations.Nullable;
@@ -124,7 +125,7 @@ final class Executions {
         OrderState told = event.order == null ? counted(before, fill.limit(), fill.total(), event) : event.order;
         OrderState after = labelled(valued(told, row, event), before.label());
         firstTrade = orders.firstTradeAfter(row, event, after);
-        startFill(event, fill.side(), after.label().isEmpty() ? labelled(after, Ids.textOf(id)) : after).reason =
+        startFill(event, fill.side(), after.label().isEmpty() ? labelled(after, TextIds.textOf(id)) : after).reason =
                 Execution.MISSED;
         send(event);
         orders.putOrder(account, id, event.pair, fill.side(), after, firstTrade);

@@ -74,7 +74,7 @@ final class FreshStart {
         return store.cursor() == null
                 || store.history() != history
                 || (logon.reset() && store.tableState() == TableState.LEDGER_AWAY)
-                || (logon.isDropCopy() && !SameAccounts.test(store.accounts(), logon.accounts()));
+                || (logon.isDropCopy() && !store.accounts().hasSameMembers(logon.accounts()));
     }
 
     /** Changes nothing, and may refuse the Logon in place of the sequel. What it finds for a drop copy holds for any store. */

@@ -11,6 +11,7 @@ import kestrel.fix.wire.InvalidField;
 import kestrel.fix.wire.Kestrel;
 import kestrel.fix.wire.Validator;
 import kestrel.protocol.Key;
+import kestrel.protocol.TextIds;
 import kestrel.protocol.client.Accounts;
 import kestrel.protocol.funds.AccountCall;
 
@@ -92,7 +93,7 @@ record Logon(
 
     boolean hasTermsOf(Logon other) {
         return heartbeatSeconds == other.heartbeatSeconds
-                && SameAccounts.test(accounts, other.accounts)
+                && accounts.hasSameMembers(other.accounts)
                 && cancelGrace.equals(other.cancelGrace);
     }
 
@@ -108,7 +109,7 @@ record Logon(
 
     /** Names the session's store, its session in funds and its timers. */
     long name() {
-        return Ids.hash(firm + '\u0001' + venue);
+        return TextIds.hash(firm + '\u0001' + venue);
     }
 
     /** The account meant where a message names none, or zero if there are several. */

@@ -42,7 +42,7 @@ final class LogonRules {
         if (logon.nextExpected() > nextSeq) {
             return "NextExpectedMsgSeqNum too high, as the next message is " + nextSeq;
         }
-        if (!again && store.cursor() != null && !SameAccounts.test(store.accounts(), logon.accounts())) {
+        if (!again && store.cursor() != null && !store.accounts().hasSameMembers(logon.accounts())) {
             return "a session's accounts change only with ResetSeqNumFlag=Y";
         }
         return !again && store.sessionStore.length() > MAX_TAPE_BYTES

@@ -6,6 +6,7 @@ import java.util.LinkedHashSet;
 import java.util.Set;
 import kestrel.protocol.Reason;
 import kestrel.protocol.Request;
+import kestrel.protocol.TextIds;
 import kestrel.protocol.UnlistedPair;
 import org.jspecify.annotations.Nullable;
 
@@ -94,7 +95,7 @@ final class MassCancels {
 
     /** It has begun in time, so its ValidUntilTime no longer counts. */
     private void retry(Ticket ticket, MassCancel mass, long account) {
-        long id = mass.isRenamed(account) ? Ids.of(ticket.origin + "\1" + ticket.clOrdId) : ticket.id;
+        long id = mass.isRenamed(account) ? TextIds.of(ticket.origin + "\1" + ticket.clOrdId) : ticket.id;
         part.massCancel(account, id, mass.pair).withOnce().withLabel(ticket.clOrdId);
         entry.offerAsItIs(ticket, part);
     }

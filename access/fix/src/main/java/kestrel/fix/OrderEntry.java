@@ -24,6 +24,7 @@ import kestrel.protocol.Action;
 import kestrel.protocol.Reason;
 import kestrel.protocol.Request;
 import kestrel.protocol.RequestOptions;
+import kestrel.protocol.TextIds;
 import kestrel.protocol.UnlistedPair;
 import kestrel.protocol.funds.Fate;
 import org.jspecify.annotations.Nullable;
@@ -210,7 +211,7 @@ final class OrderEntry {
                 mass && !message.has(FIX44Tags.Account) ? logon.onlyAccount() : statusRequests.account(message);
         // Funds knows a copy for one only under the id that the first was given.
         ticket.id = store.predatesUpgrade(ticket.seq)
-                ? Ids.wideOf(ticket.clOrdId)
+                ? TextIds.wideOf(ticket.clOrdId)
                 : store.orders.idOf(ticket.account, ticket.clOrdId);
         if (!mass && !ticket.is(FIX44MsgTypes.NewOrderSingle)) {
             readTarget(message, ticket);
@@ -250,7 +251,7 @@ final class OrderEntry {
 
     private void onQuotes(Fields message, Ticket ticket) {
         ticket.clOrdId = message.text(FIX44Tags.QuoteID);
-        ticket.id = Ids.numberOf(ticket.clOrdId);
+        ticket.id = TextIds.numberOf(ticket.clOrdId);
         ticket.origin = store.originOf(ticket.seq);
         ticket.account = statusRequests.account(message);
         if (logon.isDropCopy() || !logon.accounts().contains(ticket.account)) {
@@ -311,7 +312,7 @@ final class OrderEntry {
             ticket.origClOrdId = message.text(FIX44Tags.OrigClOrdID);
             ticket.target = store.orders.named(ticket.account, ticket.origClOrdId);
             boolean isFirstName = ticket.target == store.orders.idOf(ticket.account, ticket.origClOrdId);
-            ticket.targetCheck = isFirstName ? Ids.checkOf(ticket.origClOrdId) : 0;
+            ticket.targetCheck = isFirstName ? checkOf(ticket.origClOrdId) : 0;
             requireOneTarget(message, ticket);
         }
         if (ticket.is(FIX44MsgTypes.OrderCancelReplaceRequest) && !logon.isDropCopy()) {
@@ -319,12 +320,17 @@ final class OrderEntry {
         }
     }
 
+    /** Tells apart two texts that share their hash. Zero for one that stands for itself. */
+    private static int checkOf(String clOrdId) {
+        return TextIds.numberOf(clOrdId) > 0 ? 0 : TextIds.checkOf(clOrdId);
+    }
+
     /** An engine that has had no report yet puts anything in OrderID, so only a level or another of the session's open orders is a conflict. */
     private void requireOneTarget(Fields message, Ticket ticket) {
         long orderId = Fields.parse(message.asSent(FIX44Tags.OrderID));
         boolean conflicts = orderId > 0
                 ? orderId != ticket.target && store.orders.find(ticket.account, orderId) != NONE
-                : message.has(FIX44Tags.OrderID) && Ids.namesLevel(message.asSent(FIX44Tags.OrderID));
+                : message.has(FIX44Tags.OrderID) && Execution.namesLevel(message.asSent(FIX44Tags.OrderID));
         if (conflicts) {
             throw new InvalidField(FIX44Tags.OrderID, InvalidField.Fault.VALUE);
         }
@@ -464,9 +470,9 @@ final class OrderEntry {
         boolean compared = next.action == Action.NEW ? ticket.possDup : next.action != Action.CANCEL;
         next.withSequence(compared ? store.sequenceOf(ticket.seq) : 0);
         next.withOrigin(ticket.origin);
-        int nameCheck = next.action == Action.NEW ? Ids.checkOf(ticket.clOrdId) : ticket.targetCheck;
+        int nameCheck = next.action == Action.NEW ? checkOf(ticket.clOrdId) : ticket.targetCheck;
         next.withNameCheck(nameCheck);
-        if (ticket.target != Ids.numberOf(ticket.origClOrdId) && !ticket.origClOrdId.isEmpty()) {
+        if (ticket.target != TextIds.numberOf(ticket.origClOrdId) && !ticket.origClOrdId.isEmpty()) {
             next.withTargetName(ticket.origClOrdId);
         }
         if (next.action == Action.NEW && ticket.badTerms == null) {

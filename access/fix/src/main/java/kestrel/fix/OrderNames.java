@@ -332,7 +332,7 @@ final class OrderNames {
     private void logAlias(int row) {
         Encoder out = sessionStore.begin(SessionStoreRecord.ROW);
         out.varint(rows.keyA(row)).varint(rows.keyB(row)).varint(rows.keyB(row) ^ rows.get(row, ALIAS_OF));
-        for (int field = 0; field < OrderTable.STORED_TERMS; field++) {
+        for (int field = 0; field < OrderRows.STORED_TERMS; field++) {
             out.varint(0);
         }
         sessionStore.finish();

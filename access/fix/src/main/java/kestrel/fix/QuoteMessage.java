@@ -17,6 +17,7 @@ import kestrel.protocol.Quotes;
 import kestrel.protocol.Reason;
 import kestrel.protocol.Request;
 import kestrel.protocol.Side;
+import kestrel.protocol.TextIds;
 
 /** Reads the entries of a MassQuote or a QuoteCancel. All that name a symbol, in whatever set, make up its ladder. */
 final class QuoteMessage {
@@ -54,7 +55,7 @@ final class QuoteMessage {
             if (message.has(Kestrel.PROTECTION_QUANTITY)
                     || message.has(Kestrel.PROTECTION_VALUE)
                     || message.has(Kestrel.PROTECTION_WINDOW)) {
-                long id = Ids.of(ticket.origin + "\1" + ticket.clOrdId + "\1" + symbol);
+                long id = TextIds.of(ticket.origin + "\1" + ticket.clOrdId + "\1" + symbol);
                 Request protect = new Request()
                         .protect(
                                 ticket.account,

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.concurrent.TimeUnit;
 import kestrel.client.Report;
 import kestrel.protocol.OrderState;
+import kestrel.protocol.TextIds;
 import kestrel.protocol.funds.Fate;
 
 /**
@@ -159,7 +160,7 @@ final class Reversals {
                 reversal.clientOrderId,
                 reversal.pair,
                 requireNonNull(reversal.side),
-                state.label().isEmpty() ? Executions.labelled(state, Ids.textOf(reversal.clientOrderId)) : state);
+                state.label().isEmpty() ? Executions.labelled(state, TextIds.textOf(reversal.clientOrderId)) : state);
         execution.status = order.status();
         execution.level = order.isLevel;
         execution.reason = "reversed"

@@ -382,7 +382,6 @@ final class Session implements SessionContext, Inbound.Listener {
             turnAway("bad_key: the key has been revoked or changed");
         } else if (stage == Stage.OPEN && parts != null) {
             parts.inbound.tick(nowNanos);
-            parts.venue.fenceQuestions.tick(nowNanos);
             parts.store.delivery.recordSoon();
             keepAlive(parts, nowNanos);
         } else if (stage == Stage.DRAINING && inStageNanos > DRAIN_NANOS) {
@@ -477,7 +476,7 @@ final class Session implements SessionContext, Inbound.Listener {
 
     /** For the same slices, the connection that has the session makes room by going. But a rival may be waiting for its modulus. */
     private boolean mayLackRoom(MessageStore copy) {
-        return !SameAccounts.isSpelledAlike(copy.accounts(), logon.accounts())
+        return !copy.accounts().isSpelledLike(logon.accounts())
                 || logon.accounts().moduli().stream().anyMatch(modulus -> modulus > 1);
     }
 
@@ -612,7 +611,6 @@ final class Session implements SessionContext, Inbound.Listener {
         Outbound outbound = new Outbound(this, connection, logon, store, 1);
         store.reset(() -> Inbound.reply(again, store));
         open.confirmations.restart();
-        open.venue.fenceQuestions.restart();
         parts = new Parts(
                 store,
                 outbound,

@@ -112,7 +112,7 @@ final class StatusRequests {
         if (watches.size() >= MAX_OPEN) {
             throw new Denied(Reason.RESULTS_PENDING);
         }
-        if (single && Ids.namesLevel(message.asSent(FIX44Tags.OrderID))) {
+        if (single && Execution.namesLevel(message.asSent(FIX44Tags.OrderID))) {
             ticket.levelName = message.text(FIX44Tags.OrderID);
             ticket.symbol = message.text(FIX44Tags.Symbol);
             listOrders(ticket, done);

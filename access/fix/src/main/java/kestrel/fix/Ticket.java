@@ -5,6 +5,7 @@ import kestrel.client.Markets;
 import kestrel.protocol.Action;
 import kestrel.protocol.Reason;
 import kestrel.protocol.Request;
+import kestrel.protocol.TextIds;
 import kestrel.protocol.UnlistedPair;
 import org.jspecify.annotations.Nullable;
 
@@ -40,7 +41,7 @@ final class Ticket {
     long account;
     long id;
     long target;
-    /** See {@link Ids#checkOf}. Zero unless the target is named by the text that placed it. */
+    /** See {@link TextIds#checkOf}. Zero unless the target is named by the text that placed it. */
     int targetCheck;
     /** For a replace whose ClOrdID has been proposed as its order's name: what that meant before, or zero. */
     long earlierOrder = NO_PROPOSAL;

@@ -40,7 +40,6 @@ final class VenueSession implements ReportListener {
     final OrderEntry entry;
     final Rejects rejects;
     final WriteAhead writeAhead;
-    final FenceQuestions fenceQuestions;
     final SecurityRequests securities;
     private final StatusMessages statuses = new StatusMessages();
     private final SessionContext context;
@@ -79,7 +78,6 @@ final class VenueSession implements ReportListener {
         this.logon = logon;
         this.store = store;
         reversals = new Reversals(this, context, store, logon.isDropCopy());
-        fenceQuestions = new FenceQuestions(store, confirmations);
         rejects = new Rejects(context, store, new Inquiries(this));
         executions = new Executions(store, rejects, reversals, logon.isDropCopy());
         quoteReports = new QuoteReports(context, store, logon.isDropCopy());
@@ -98,8 +96,7 @@ final class VenueSession implements ReportListener {
             skipToPresent(() -> connect(rank));
             return;
         }
-        if (!SameAccounts.isSpelledAlike(store.accounts(), logon.accounts())
-                && store.changeAccounts(logon.accounts())) {
+        if (!store.accounts().isSpelledLike(logon.accounts()) && store.changeAccounts(logon.accounts())) {
             tellOfLostReports();
         }
         connect(rank);
@@ -126,7 +123,7 @@ final class VenueSession implements ReportListener {
 
     /** The client has had this message. Call it in the order of the client's own. */
     void onConfirmed(long seq) {
-        long question = fenceQuestions.answeredBy(seq);
+        long question = confirmations.takeFenceAnswer(seq);
         if (question != 0) {
             writeAhead.inTurn(() -> proxy().onAnswer(question));
         }
@@ -321,7 +318,7 @@ final class VenueSession implements ReportListener {
         client = thread.connect(options, this);
         client.watchPauses();
         fresh.handRoomTo(client);
-        proxy = client.actFor(fenceQuestions::ask);
+        proxy = client.actFor(confirmations::askForFence);
         onHeard();
         caughtUp = false;
         knownPartitions = 0;

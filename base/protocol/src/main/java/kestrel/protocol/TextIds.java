@@ -10,9 +10,45 @@ public final class TextIds {
 
     public static final long WIDE = 1L << 62;
 
+    /** So many fit in 64 bits, and so too large a number comes out negative. */
+    private static final int MAX_DIGITS = 19;
+
     private static final ThreadLocal<MessageDigest> SHA_256 = ThreadLocal.withInitial(Key::newDigest);
 
     private TextIds() {}
+
+    /** The id of a text. A positive number in its usual form stands for itself, so that every API knows the order by it. */
+    public static long of(String text) {
+        long number = numberOf(text);
+        return number > 0 ? number : narrow(hash(text));
+    }
+
+    /** The id that releases before 0.3.0 gave, under which their orders are still known. */
+    public static long wideOf(String text) {
+        long number = numberOf(text);
+        return number > 0 ? number : hash(text);
+    }
+
+    /** Not positive unless the text stands for itself. */
+    public static long numberOf(String text) {
+        if (text.isEmpty() || text.length() > MAX_DIGITS || text.charAt(0) == '0') {
+            return -1;
+        }
+        long number = 0;
+        for (int i = 0; i < text.length(); i++) {
+            int digit = text.charAt(i) - '0';
+            if (digit < 0 || digit > 9) {
+                return -1;
+            }
+            number = number * 10 + digit;
+        }
+        return number;
+    }
+
+    /** The text that an id shows, or an empty string if it may be a hash. */
+    public static String textOf(long id) {
+        return id < HASHED || (id >= 2 * HASHED && id < WIDE) ? Long.toString(id) : "";
+    }
 
     /** Positive, and above the numbers that clients commonly count with. */
     public static long hash(String text) {

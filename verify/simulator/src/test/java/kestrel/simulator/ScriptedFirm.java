@@ -13,11 +13,11 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import kestrel.fix.Ids;
 import kestrel.platform.Address;
 import kestrel.platform.Agent;
 import kestrel.platform.Connection;
 import kestrel.platform.Platform;
+import kestrel.protocol.TextIds;
 import kestrel.simworld.Host;
 import kestrel.simworld.World;
 import org.jspecify.annotations.Nullable;
@@ -65,7 +65,7 @@ final class ScriptedFirm {
 
     /** What funds calls its session, and which places its session store. */
     long sessionName() {
-        return Ids.hash(firm + '\1' + target);
+        return TextIds.hash(firm + '\1' + target);
     }
 
     /** Leaves the last connection as it is, and does not wait for the answer. {@code more} starts with | unless it is empty. */

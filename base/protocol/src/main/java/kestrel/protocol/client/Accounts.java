@@ -1,8 +1,13 @@
 package kestrel.protocol.client;
 
+import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.NavigableSet;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import kestrel.protocol.Decoder;
 import kestrel.protocol.Encoder;
 import kestrel.protocol.Listing;
@@ -16,6 +21,8 @@ public record Accounts(List<Slice> slices) {
     public static final int MAX_MODULI = 16;
 
     private static final int MAX_TRIED = 256;
+
+    private static final int MAX_COMPARED = 1 << 16;
 
     /** The accounts from {@code first} to {@code last}, inclusive, with {@code account % modulus == residue}. */
     public record Slice(long first, long last, int modulus, int residue) {
@@ -119,6 +126,52 @@ public record Accounts(List<Slice> slices) {
             return some.length > MAX_TRIED
                     || LongStream.of(some).anyMatch(account -> listing.partitionOf(account) == partition);
         });
+    }
+
+    /** Whether the two have the same slices, in any order, and so also take the same room on a gateway. */
+    public boolean isSpelledLike(Accounts other) {
+        return slices.size() == other.slices.size() && hasSameSlices(other);
+    }
+
+    /** However the slices are ordered, split or repeated. Those that would need too many accounts tried count as different. */
+    public boolean hasSameMembers(Accounts other) {
+        if (hasSameSlices(other)) {
+            return true;
+        }
+        List<Slice> both = Stream.concat(slices.stream(), other.slices.stream()).toList();
+        // Between two of these, the same slices apply, and so the pattern repeats.
+        NavigableSet<Long> lasts = new TreeSet<>();
+        both.forEach(slice -> lasts.addAll(List.of(slice.first - 1, slice.last)));
+        long tried = 0;
+        long before = lasts.removeFirst();
+        for (long last : lasts) {
+            long first = before + 1;
+            long count = Math.min(period(both, first) - 1, last - first) + 1;
+            tried += count;
+            if (tried > MAX_COMPARED
+                    || LongStream.rangeClosed(first, first + count - 1)
+                            .anyMatch(account -> contains(account) != other.contains(account))) {
+                return false;
+            }
+            before = last;
+        }
+        return true;
+    }
+
+    private boolean hasSameSlices(Accounts other) {
+        return Set.copyOf(slices).equals(Set.copyOf(other.slices));
+    }
+
+    /** Of the slices that span the account, or more than {@link #MAX_COMPARED}. */
+    private static long period(List<Slice> slices, long account) {
+        long period = 1;
+        for (Slice slice : slices) {
+            if (period <= MAX_COMPARED && slice.first <= account && account <= slice.last) {
+                BigInteger shared = BigInteger.valueOf(period).gcd(BigInteger.valueOf(slice.modulus));
+                period *= slice.modulus / shared.longValue();
+            }
+        }
+        return period;
     }
 
     public void write(Encoder out) {

@@ -10,8 +10,6 @@ public final class Bytes {
     private static final VarHandle INTS = MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.LITTLE_ENDIAN);
     private static final VarHandle LONGS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 
-    static final long TOP_BITS = 0x8080_8080_8080_8080L;
-
     private Bytes() {}
 
     public static int getInt(byte[] bytes, int offset) {
@@ -40,26 +38,6 @@ public final class Bytes {
         }
         bytes[at] = (byte) rest;
         return at + 1;
-    }
-
-    /** As {@link #putVarint}, without a branch on the length. It may overwrite what follows, up to eight bytes from the offset. */
-    static int putVarintInRoom(byte[] bytes, int offset, long value) {
-        if (value >>> (7 * Long.BYTES) != 0) {
-            return putVarint(bytes, offset, value);
-        }
-        long bits = (value & 0x0FFF_FFFFL) | (value & 0x00FF_FFFF_F000_0000L) << 4;
-        bits = (bits & 0x0000_3FFF_0000_3FFFL) | (bits & 0x0FFF_C000_0FFF_C000L) << 2;
-        bits = (bits & 0x007F_007F_007F_007FL) | (bits & 0x3F80_3F80_3F80_3F80L) << 1;
-        int lastByteBit = (Long.SIZE - 1 - Long.numberOfLeadingZeros(bits | 1)) & -Byte.SIZE;
-        putLong(bytes, offset, bits | (TOP_BITS & ((1L << lastByteBit) - 1)));
-        return offset + (lastByteBit >>> 3) + 1;
-    }
-
-    /** The number that the low seven bits of each byte make. */
-    static long joinSevens(long word) {
-        long bits = (word & 0x007F_007F_007F_007FL) | (word & 0x7F00_7F00_7F00_7F00L) >>> 1;
-        bits = (bits & 0x0000_3FFF_0000_3FFFL) | (bits & 0x3FFF_0000_3FFF_0000L) >>> 2;
-        return (bits & 0x0FFF_FFFFL) | (bits & 0x0FFF_FFFF_0000_0000L) >>> 4;
     }
 
     public static int varintLength(long value) {

@@ -115,21 +115,6 @@ public final class Decoder {
     public long varint() {
         byte[] source = bytes;
         int at = offset;
-        if (limit - at >= Long.BYTES) {
-            // Lengths are as good as random, so nothing branches on one of up to eight bytes.
-            long word = Bytes.getLong(source, at);
-            long ends = ~word & Bytes.TOP_BITS;
-            if (ends != 0) {
-                offset = at + Long.numberOfTrailingZeros(ends) / Byte.SIZE + 1;
-                return Bytes.joinSevens(word & (ends ^ (ends - 1)));
-            }
-        }
-        return varintByBytes();
-    }
-
-    private long varintByBytes() {
-        byte[] source = bytes;
-        int at = offset;
         long value = 0;
         for (int shift = 0; shift < Long.SIZE && at < limit; shift += 7) {
             byte next = source[at++];

@@ -81,7 +81,7 @@ public final class Encoder {
     /** Short for small values that are not negative. Any value survives the trip. */
     public Encoder varint(long value) {
         ensure(MAX_VARINT_BYTES);
-        size = Bytes.putVarintInRoom(bytes, size, value);
+        size = Bytes.putVarint(bytes, size, value);
         return this;
     }
 

@@ -1,6 +1,6 @@
 package kestrel.protocol;
 
-import static kestrel.protocol.Bytes.putVarintInRoom;
+import static kestrel.protocol.Bytes.putVarint;
 import static kestrel.protocol.Encoder.zigzag;
 
 /**
@@ -82,20 +82,20 @@ public final class RequestCodec {
                 | request.tif.ordinal() << TIF_SHIFT
                 | (request.market ? MARKET : 0);
         at = writeHead(kind, request.account, request.session, request.number, request.clientOrderId, bytes, at);
-        at = putVarintInRoom(
+        at = putVarint(
                 bytes,
                 at,
                 Integer.toUnsignedLong(request.pair) | (unusual ? flagsOf(request, fields) << Integer.SIZE : 0));
         if (request.action != Action.NEW) {
-            at = putVarintInRoom(bytes, at, zigzag(request.clientOrderId - request.target));
+            at = putVarint(bytes, at, zigzag(request.clientOrderId - request.target));
         }
         if (request.isPriced()) {
-            at = putVarintInRoom(bytes, putVarintInRoom(bytes, at, request.price), request.quantity);
+            at = putVarint(bytes, putVarint(bytes, at, request.price), request.quantity);
             if (request.market) {
-                at = putVarintInRoom(bytes, at, request.maxSpend);
+                at = putVarint(bytes, at, request.maxSpend);
             }
             if (accepted) {
-                at = putVarintInRoom(bytes, at, request.locked);
+                at = putVarint(bytes, at, request.locked);
             }
         }
         out.rewind(at);
@@ -113,15 +113,15 @@ public final class RequestCodec {
                 | (sameAccount ? SAME_ACCOUNT : 0)
                 | (nextNumber ? NEXT_NUMBER : 0));
         if (!sameAccount) {
-            at = putVarintInRoom(bytes, at, newAccount);
+            at = putVarint(bytes, at, newAccount);
         }
         if (!nextNumber) {
             if (accepted) {
-                at = putVarintInRoom(bytes, at, newSession);
+                at = putVarint(bytes, at, newSession);
             }
-            at = putVarintInRoom(bytes, at, zigzag(newNumber - number));
+            at = putVarint(bytes, at, zigzag(newNumber - number));
         }
-        at = putVarintInRoom(bytes, at, zigzag(id - clientOrderId));
+        at = putVarint(bytes, at, zigzag(id - clientOrderId));
         remember(newAccount, newSession, newNumber, id);
         return at;
     }

@@ -7,6 +7,8 @@ final class VarintWindow {
     /** The array must go on this far beyond a window's start, since whole words are read and copied. */
     static final int READ_BYTES = Long.SIZE + 2 * Long.BYTES;
 
+    private static final long TOP_BITS = 0x8080_8080_8080_8080L;
+
     /** Multiplying by it collects the top bit of each byte in the top byte. */
     private static final long COLLECTOR = 0x0002_0408_1020_4081L;
 
@@ -16,7 +18,7 @@ final class VarintWindow {
     static long ends(byte[] source, int start) {
         long ends = 0;
         for (int at = 0; at < BYTES; at += Long.BYTES) {
-            ends |= ((~Bytes.getLong(source, start + at) & Bytes.TOP_BITS) * COLLECTOR) >>> (Long.SIZE - Byte.SIZE) << at;
+            ends |= ((~Bytes.getLong(source, start + at) & TOP_BITS) * COLLECTOR) >>> (Long.SIZE - Byte.SIZE) << at;
         }
         return ends;
     }
@@ -31,6 +33,9 @@ final class VarintWindow {
         if (length >= Long.BYTES) {
             return spare.wrap(source, at, length).varint();
         }
-        return Bytes.joinSevens(Bytes.getLong(source, at) & ((1L << (length * Byte.SIZE)) - 1));
+        long bits = Bytes.getLong(source, at) & ((1L << (length * Byte.SIZE)) - 1);
+        bits = (bits & 0x007F_007F_007F_007FL) | (bits & 0x7F00_7F00_7F00_7F00L) >>> 1;
+        bits = (bits & 0x0000_3FFF_0000_3FFFL) | (bits & 0x3FFF_0000_3FFF_0000L) >>> 2;
+        return (bits & 0x0FFF_FFFFL) | (bits & 0x0FFF_FFFF_0000_0000L) >>> 4;
     }
 }

@@ -100,6 +100,11 @@ final class OptionValues {
     /** The block, with those of FIX's fields that the flags name, and then the others. */
     static void writeBlock(Request request, int flags, Fields others, Encoder out) {
         Label name = request.targetName();
+        if (flags == TARGET_NAME && others.isEmpty()) {
+            // As the usual cancel or replace of FIX is logged.
+            name.write(out.u8(2 + name.length()).u8(TARGET_NAME_KEY));
+            return;
+        }
         long sequence = (flags & SEQUENCE) != 0 ? request.sequence() : 0;
         long origin = (flags & ORIGIN) != 0 ? Integer.toUnsignedLong(request.origin()) : 0;
         long check = (flags & NAME_CHECK) != 0 ? Integer.toUnsignedLong(request.nameCheck()) : 0;

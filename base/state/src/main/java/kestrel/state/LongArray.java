@@ -39,9 +39,7 @@ public final class LongArray extends Rows {
     public void set(int row, int firstField, long[] values, int count) {
         Invariant.check((firstField | count) >= 0 && count <= width - firstField, "the fields lie within their row");
         long start = addressToEdit(row) + (long) firstField * Long.BYTES;
-        for (int i = 0; i < count; i++) {
-            setWord(start + (long) i * Long.BYTES, values[i]);
-        }
+        setWords(start, values, count);
     }
 
     /** Adds with an overflow check, and returns the sum. */

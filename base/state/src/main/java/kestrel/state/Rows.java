@@ -120,6 +120,17 @@ abstract sealed class Rows permits LongArray, RecordTable {
         Reference.reachabilityFence(this);
     }
 
+    final void setWords(long address, long[] values, int count) {
+        UndoLog recording = undoLog;
+        if (recording != null) {
+            recording.saveWords(address, count);
+        }
+        for (int i = 0; i < count; i++) {
+            putLong(address + (long) i * Long.BYTES, values[i]);
+        }
+        Reference.reachabilityFence(this);
+    }
+
     /** Returns a handle that may write the fields of the row at this address. */
     final long handleToEdit(long row) {
         UndoLog recording = undoLog;

@@ -179,6 +179,11 @@ public final class UndoLog {
             return;
         }
         lastRow = address;
+        saveWords(address, count);
+    }
+
+    /** Goes before any of so many words changes. */
+    void saveWords(long address, int count) {
         long bytes = (long) count * Long.BYTES;
         long at = take(bytes + Long.BYTES);
         copy(address, at, bytes);

@@ -175,8 +175,12 @@ public enum Change {
     REBOOKED(0),
     /** Batch, whose next row is a payout that has been rebooked. */
     ROW_REBOOKED(1),
-    /** The origin and the check of the name, in four bytes each, of the request that is accepted next. Shards need neither. */
-    IDENTIFIED(0),
+    /** The origin of the request that is accepted next, which shards need not have, as a difference from the batch's previous one. */
+    IDENTIFIED(1),
+    /** The same for an order, and then the check of its name, in four bytes. */
+    IDENTIFIED_AND_NAMED(0),
+    /** Order, outcome: {@link #ORDER_FINISHED} with the terms that its shard last confirmed, and then {@link #ENDED}. */
+    FINISHED_AND_ENDED(2),
     /** As {@link #RECEIPT_KEPT}, and then the origin, for the ring of receipts. */
     RECEIPT_ADDED(8),
     /** How many words before the ring's end a pending receipt lies, and its outcome. */

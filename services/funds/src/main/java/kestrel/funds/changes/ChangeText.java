@@ -45,7 +45,8 @@ public final class ChangeText {
                 line.append(" batch=%s hash=%s key=%s".formatted(body.text(), body.text(), body.text()));
             case TAPE_APPENDED -> line.append(" %d bytes=%d".formatted(body.count(), body.blob().length));
             case RENAMED -> line.append(' ').append(body.count()).append(' ').append(RequestOptions.readLabel(body));
-            case IDENTIFIED -> line.append(" origin=%d check=%d".formatted(body.i32(), body.i32()));
+            case IDENTIFIED -> line.append(' ').append(body.signed());
+            case IDENTIFIED_AND_NAMED -> line.append(" %d check=%d".formatted(body.signed(), body.i32()));
             case LADDER_CHANGED -> {
                 LadderChange ladder = new LadderChange().readResult(body);
                 line.append(" account=%d pair=%d %s".formatted(ladder.account, ladder.pair, Words.of(ladder.cause)));

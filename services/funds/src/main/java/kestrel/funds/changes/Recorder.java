@@ -1,5 +1,6 @@
 package kestrel.funds.changes;
 
+import kestrel.protocol.Action;
 import java.util.Arrays;
 import java.util.Objects;
 import kestrel.funds.FundsState;
@@ -46,6 +47,7 @@ public final class Recorder {
     private final Encoder body;
     private SliceWriter[] slices = {};
     private long resultStamp;
+    private int lastOrigin;
     /** For a shard that has no pair yet. Any secret will do, so it is worked out once. */
     private long salt;
 
@@ -71,6 +73,7 @@ public final class Recorder {
     public void onSeal() {
         runEnd = NO_RUN;
         resultStamp = 0;
+        lastOrigin = 0;
     }
 
     public void configure(Venue venue) {
@@ -195,7 +198,7 @@ public final class Recorder {
         int shard = state.pair(request.pair).shard();
         boolean isIdentified = request.once() && (request.origin() | request.nameCheck()) != 0;
         if (isIdentified && state.rules.keepReceiptsInRing()) {
-            Change.IDENTIFIED.start(body).i32(request.origin()).i32(request.nameCheck());
+            identify(request);
         }
         if (Change.FIRST_SHARD_CODE + shard <= 0xFF) {
             body.u8(Change.FIRST_SHARD_CODE + shard);
@@ -206,6 +209,15 @@ public final class Recorder {
         finder.onAdded(state.accept(request, subject));
         if (isIdentified && !state.rules.keepReceiptsInRing()) {
             earlierReceipts.onAccepted(request);
+        }
+    }
+
+    private void identify(Request request) {
+        boolean isNamed = request.action == Action.NEW && request.nameCheck() != 0;
+        (isNamed ? Change.IDENTIFIED_AND_NAMED : Change.IDENTIFIED).start(body).signed((long) request.origin() - lastOrigin);
+        lastOrigin = request.origin();
+        if (isNamed) {
+            body.i32(request.nameCheck());
         }
     }
 
@@ -265,6 +277,22 @@ public final class Recorder {
                 .varint(price)
                 .varint(total);
         state.finishOrder(order, outcome, price, total);
+    }
+
+    /** As {@link #finishOrder} and {@link #end}, for an order that is no stop. Most take one short record for both. */
+    public void finishAndEnd(int order, Outcome outcome, long price, long total, long released) {
+        if (price == state.orders.price(order)
+                && total == state.orders.total(order)
+                && released == state.usualRelease(order)
+                && state.rules.keepReceiptsInRing()) {
+            Change.FINISHED_AND_ENDED.start(body).varint(order).code(outcome);
+            finder.onEnding(order);
+            state.finishOrder(order, outcome, price, total);
+            state.end(order, released);
+        } else {
+            finishOrder(order, outcome, price, total);
+            end(order, released);
+        }
     }
 
     public void dateReceipts(long seconds) {

@@ -49,7 +49,8 @@ public final class Replayer {
     private long resultStamp;
 
     // Of the request that is accepted next.
-    private int nextOrigin;
+    private boolean isNextIdentified;
+    private int lastOrigin;
     private int nextNameCheck;
 
     private final LadderChange ladderChange = new LadderChange();
@@ -87,6 +88,7 @@ public final class Replayer {
     public void apply(Batch batch) {
         Arrays.fill(startedSlices, null);
         resultStamp = 0;
+        lastOrigin = 0;
         Decoder in = batch.body();
         body = in.array();
         while (in.hasRemaining()) {
@@ -106,9 +108,10 @@ public final class Replayer {
     private void read(Change change, Decoder in, Batch batch) {
         switch (change) {
             case ACCEPTED -> readAccepted(batch, in.count());
-            case IDENTIFIED -> {
-                nextOrigin = in.i32();
-                nextNameCheck = in.i32();
+            case IDENTIFIED, IDENTIFIED_AND_NAMED -> {
+                isNextIdentified = true;
+                lastOrigin = (int) (lastOrigin + in.signed());
+                nextNameCheck = change == Change.IDENTIFIED ? 0 : in.i32();
             }
             case CONFIGURED -> {
                 flush();
@@ -159,10 +162,9 @@ public final class Replayer {
         while (slice.next(request) != LaneRecord.REQUEST) {
             Invariant.check(slice.hasNext(), "a batch's slices follow its body");
         }
-        if ((nextOrigin | nextNameCheck) != 0) {
-            request.withOrigin(nextOrigin).withNameCheck(nextNameCheck);
-            nextOrigin = 0;
-            nextNameCheck = 0;
+        if (isNextIdentified) {
+            request.withOrigin(lastOrigin).withNameCheck(nextNameCheck);
+            isNextIdentified = false;
         }
         changes[changeCount++] = Change.ACCEPTED;
         prefetched[requestAt - 1] = prefetch.acceptance(request);
@@ -207,6 +209,10 @@ public final class Replayer {
             case RECEIPT_ADDED -> prefetch.receipt(numbers[first], numbers[first + 1]);
             case REQUEST_FINISHED -> state.receipts.earlier.expect((int) numbers[first]);
             case ORDER_FINISHED -> prefetch.finishedOrder((int) numbers[first]);
+            case FINISHED_AND_ENDED -> {
+                prefetch.order((int) numbers[first]);
+                prefetch.finishedOrder((int) numbers[first]);
+            }
             case FILLED -> prefetch.filledOrder((int) numbers[first]);
             case POSTED -> prefetch.balance((int) numbers[first + 1]);
             default -> {}
@@ -250,6 +256,11 @@ public final class Replayer {
             case RELEASED -> state.release(count(), number());
             case ENDED -> {
                 int order = count();
+                state.end(order, state.usualRelease(order));
+            }
+            case FINISHED_AND_ENDED -> {
+                int order = count();
+                state.finishOrder(order, code(OUTCOMES), state.orders.price(order), state.orders.total(order));
                 state.end(order, state.usualRelease(order));
             }
             case ENDED_RELEASING -> state.end(count(), number());
@@ -327,7 +338,7 @@ public final class Replayer {
             case BALANCE_CHARGED -> state.balanceShares.chargeBalance(number(), number(), count());
             case ORDER_CHARGED -> state.charge(count(), number());
             case RULES_BEGUN -> state.beginRules(Rulebook.named(number()));
-            case CONFIGURED, OPERATED, CHUNK_STARTED, LADDER_CHANGED, PAYOUTS_READ, REBOOKED, IDENTIFIED ->
+            case CONFIGURED, OPERATED, CHUNK_STARTED, LADDER_CHANGED, PAYOUTS_READ, REBOOKED, IDENTIFIED, IDENTIFIED_AND_NAMED ->
                 throw Invariant.broken(change + " is made as it is read");
         }
     }

@@ -194,10 +194,15 @@ public final class Feedback {
     }
 
     private void endTracked(int order, Decoder terms) {
+        boolean waits = state.orders.filledLots(order) == 0 && state.stops.of(order) != 0;
+        if (state.orders.isOnce(order) && !waits) {
+            recorder.finishAndEnd(order, effect.outcome(), terms.i64(), terms.i64(), effect.units());
+            return;
+        }
         if (state.orders.isOnce(order)) {
             recorder.finishOrder(order, effect.outcome(), terms.i64(), terms.i64());
         }
-        if (state.orders.filledLots(order) == 0 && state.stops.of(order) != 0) {
+        if (waits) {
             recorder.setStopPrice(order, 0);
         }
         recorder.end(order, effect.units());

@@ -17,6 +17,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Writes the fields of reports, and of a request's status. The names are those of the reports file. */
 final class Reports {
+    private static final String ABOUT_TIMES =
+            ". expires_at is in microseconds since 1970, or an ISO 8601 time. It must not be years in the past, and only an order that can rest has one";
+
     private Reports() {}
 
     /** A repeat is told as the first copy's answer, so a client that resends needs no other case. */
@@ -37,7 +40,9 @@ final class Reports {
         if (reason != null) {
             return HttpError.of(
                     reason,
-                    (reason.retryable() ? "refused, and may be sent again: " : "rejected: ") + Words.of(reason));
+                    (reason.retryable() ? "refused, and may be sent again: " : "rejected: ")
+                            + Words.of(reason)
+                            + (reason == Reason.BAD_TIME ? ABOUT_TIMES : ""));
         }
         return eventOf(answer) == Event.ACCEPTED ? null : HttpError.unknown();
     }

@@ -61,7 +61,7 @@ public final class Request {
      */
     public long firstSentMicros;
 
-    /** Set by funds on a cancel beyond its key's rate, which gets in only as its order's last. It is neither sent nor logged. */
+    /** Set by funds on a cancel beyond its key's rate, which gets in only as its order's last, or such a mass cancel, which must take an order. It is neither sent nor logged. */
     public boolean pastRate;
 
     /** Which options it has: see {@link OptionValues}. */

@@ -91,7 +91,7 @@ final class FundsLeader implements Leadership {
         capacity = new Capacity(limits);
         capacity.follow(context.heaps());
         waiters = new Waiters(limits.waitNanos());
-        throttles = new Throttles(waiters);
+        throttles = new Throttles(waiters, context);
         finder = new OrderFinder(state, waiters);
         barriers = new Barriers(state, context);
         recorder = new Recorder(state, context, finder);
@@ -163,6 +163,7 @@ final class FundsLeader implements Leadership {
 
     @Override
     public void onMessage(int origin, Decoder message) {
+        throttles.watchForStall();
         Envelope envelope = sessions.nextEnvelope();
         envelope.read(message);
         state.lag.hear(envelope.venueVersion);
@@ -343,6 +344,7 @@ final class FundsLeader implements Leadership {
 
     @Override
     public boolean work(long nowNanos) {
+        throttles.watchForStall();
         sessions.flush();
         capacity.follow(context.heaps());
         strayBalances.countIfNeeded();

@@ -113,6 +113,61 @@ class AllowanceTest extends Story {
     }
 
     @Test
+    void aMassCancelThatTakesAnOrderGetsInBeyondTheRate() {
+        FakeClient limited = attached(new Allowance(1, 0), 1);
+        answers(buy(1, BTC_USD, 1, 1), buy(2, ETH_USD, 1, 1));
+        assertThat(Stream.of(3, 4, 5).map(id -> send(limited, cancel(id, BTC_USD, 99))))
+                .endsWith("rate_limited");
+
+        assertThat(send(limited, new Request().massCancel(BOB, 6, BTC_USD)))
+                .as("it has no order")
+                .isEqualTo("rate_limited");
+        assertThat(send(limited, new Request().massCancel(ANN, 7, BTC_USD))).isEqualTo("locked 1");
+        assertThat(send(limited, new Request().massCancel(ANN, 8, BTC_USD)))
+                .as("it takes none")
+                .isEqualTo("rate_limited");
+        assertThat(send(limited, new Request().massCancel(ANN, 9, Request.ALL_PAIRS)))
+                .isEqualTo("locked 1");
+        assertThat(openIds()).isEmpty();
+    }
+
+    @Test
+    void whatQueuedUpWhileTheLeaderStalledIsWithinTheRate() {
+        FakeClient limited = attached(new Allowance(100, 0), 1);
+        passMillis(100);
+
+        venue.advanceMillis(1800);
+
+        assertThat(accepted(limited, 400)).isBetween(278, 282);
+        passMillis(10_000);
+        assertThat(accepted(limited, 400)).isEqualTo(100);
+    }
+
+    @Test
+    void soIsWhatQueuedUpWhileThereWasNoLeader() {
+        FakeClient limited = attached(new Allowance(100, 0), 1);
+        passMillis(100);
+        assertThat(accepted(limited, 1)).isOne();
+
+        venue.advanceMillis(1800);
+        failOver();
+        limited.reattach();
+
+        assertThat(accepted(limited, 400)).isBetween(278, 282);
+    }
+
+    @Test
+    void anAllowanceForAStallCannotBeSavedUp() {
+        FakeClient limited = attached(new Allowance(100, 0), 1);
+        passMillis(100);
+
+        venue.advanceMillis(1800);
+        passMillis(5000);
+
+        assertThat(accepted(limited, 400)).isEqualTo(100);
+    }
+
+    @Test
     void openOrdersAreCountedOverAllShardsAndACancelMakesRoomAtOnce() {
         FakeClient limited = attached(new Allowance(0, 2), 1);
         answers(buy(1, BTC_USD, 1, 1), buy(2, ETH_USD, 1, 1));

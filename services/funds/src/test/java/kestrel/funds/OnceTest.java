@@ -116,6 +116,17 @@ class OnceTest extends Story {
     }
 
     @Test
+    void anExpiryTimeInMillisecondsIsRejectedAndOneThatHasJustPassedIsNot() {
+        group.micros = 1_800_000_000_000_000L;
+
+        assertThat(answers(
+                        buy(1, BTC_USD, 1, 1).with(ONCE.withExpiry(group.micros / 1000 + 60_000)),
+                        buy(2, BTC_USD, 1, 1).with(ONCE.withExpiry(group.micros - 60_000_000))))
+                .containsExactly("bad_time", "locked 1");
+        assertThat(fate(1).reason()).isEqualTo(Reason.BAD_TIME);
+    }
+
+    @Test
     void aRejectionForAnUnlistedPairStandsOnceThePairIsListed() {
         Request early = UnlistedPair.disguise(buy(1, BTC_USD, 10, 5).with(ONCE), "NEW");
         assertThat(answers(early)).containsExactly("unknown_pair");

@@ -1,6 +1,5 @@
 package kestrel.funds.changes;
 
-import kestrel.protocol.Action;
 import java.util.Arrays;
 import java.util.Objects;
 import kestrel.funds.FundsState;
@@ -10,6 +9,7 @@ import kestrel.funds.orders.OrderFinder;
 import kestrel.funds.retries.Receipt;
 import kestrel.funds.retries.Receipts;
 import kestrel.funds.sessions.Sessions;
+import kestrel.protocol.Action;
 import kestrel.protocol.Decoder;
 import kestrel.protocol.Encoder;
 import kestrel.protocol.Label;
@@ -214,7 +214,9 @@ public final class Recorder {
 
     private void identify(Request request) {
         boolean isNamed = request.action == Action.NEW && request.nameCheck() != 0;
-        (isNamed ? Change.IDENTIFIED_AND_NAMED : Change.IDENTIFIED).start(body).signed((long) request.origin() - lastOrigin);
+        (isNamed ? Change.IDENTIFIED_AND_NAMED : Change.IDENTIFIED)
+                .start(body)
+                .signed((long) request.origin() - lastOrigin);
         lastOrigin = request.origin();
         if (isNamed) {
             body.i32(request.nameCheck());

@@ -338,8 +338,14 @@ public final class Replayer {
             case BALANCE_CHARGED -> state.balanceShares.chargeBalance(number(), number(), count());
             case ORDER_CHARGED -> state.charge(count(), number());
             case RULES_BEGUN -> state.beginRules(Rulebook.named(number()));
-            case CONFIGURED, OPERATED, CHUNK_STARTED, LADDER_CHANGED, PAYOUTS_READ, REBOOKED, IDENTIFIED, IDENTIFIED_AND_NAMED ->
-                throw Invariant.broken(change + " is made as it is read");
+            case CONFIGURED,
+                    OPERATED,
+                    CHUNK_STARTED,
+                    LADDER_CHANGED,
+                    PAYOUTS_READ,
+                    REBOOKED,
+                    IDENTIFIED,
+                    IDENTIFIED_AND_NAMED -> throw Invariant.broken(change + " is made as it is read");
         }
     }
 

@@ -34,6 +34,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Gives one request its one answer, or says that it must first pass the barrier. */
 public final class Admission {
+    /** An expiry time further back than a year is no late order's, but one in the wrong unit. */
+    private static final long LONGEST_PAST_MICROS = 365L * 24 * 3600 * 1_000_000;
+
     public enum Verdict {
         ACCEPTED,
         /** Refused, rejected or answered before. */
@@ -399,8 +402,17 @@ public final class Admission {
         return state.pair(order.pair).receivedAsset(order.side);
     }
 
+    /** Whether a request beyond its key's rate may take an order off its book, and so is not refused before that is known. */
+    public boolean mayPassRate(Attachment from, Request request) {
+        if (request.action != Action.MASS_CANCEL) {
+            return reserveFor(request) != NONE;
+        }
+        return !from.throttle.isInDebt(Throttle.Kind.SEARCH_IN_VAIN)
+                && state.stakes.hasOrders(request.account, 1, state.listing().shards());
+    }
+
     /** The order on whose account a cancel gets in although it would be refused, or NONE. */
-    public int reserveFor(Request request) {
+    private int reserveFor(Request request) {
         if (request.isPull()) {
             return quotes.reserveFor(request);
         }
@@ -415,6 +427,9 @@ public final class Admission {
         int balance = state.subjectOf(request);
         if (balance == NONE && state.balances.findAccount(request.account) == NONE) {
             return reject(from, request, Reason.UNKNOWN_ACCOUNT);
+        }
+        if (request.expiresAt() != 0 && request.expiresAt() < context.micros() - LONGEST_PAST_MICROS) {
+            return reject(from, request, Reason.BAD_TIME);
         }
         if (hasTooManyOrders(from, request)) {
             return pastBarrier ? reject(from, request, Reason.TOO_MANY_ORDERS) : Verdict.WAIT_FOR_MONEY;
@@ -488,11 +503,12 @@ public final class Admission {
         int inVain = removals.count(request.account, request.pair) - (tooMany ? 0 : orders.length);
         from.throttle.chargeRows(Throttle.Kind.CANCEL, inVain);
         if (tooMany) {
+            from.throttle.charge(Throttle.Kind.SEARCH_IN_VAIN, request.pastRate ? inVain : 0);
             return reject(from, request, Reason.TOO_MANY_ORDERS);
         }
         // Like a cancel, it is never refused if an order would get its first removal.
         Reason refusal = Arrays.stream(orders).allMatch(state.orders::isRemoving)
-                ? refusalOfRepeats(from.throttle, request, orders)
+                ? refusalOfRepeats(from.throttle, request, orders, inVain)
                 : null;
         if (refusal != null) {
             return deny(from, request, refusal);
@@ -505,7 +521,11 @@ public final class Admission {
         return Verdict.ACCEPTED;
     }
 
-    private @Nullable Reason refusalOfRepeats(Throttle key, Request massCancel, int[] orders) {
+    private @Nullable Reason refusalOfRepeats(Throttle key, Request massCancel, int[] orders, int inVain) {
+        if (massCancel.pastRate) {
+            key.charge(Throttle.Kind.SEARCH_IN_VAIN, inVain + orders.length);
+            return Reason.RATE_LIMITED;
+        }
         if (Arrays.stream(orders)
                 .anyMatch(order -> state.lanes.backlog(state.pairOf(order).shard())
                         >= 2L * capacity.limits().shardBacklog())) {

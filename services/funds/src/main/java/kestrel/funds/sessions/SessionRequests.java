@@ -316,7 +316,7 @@ public final class SessionRequests {
         if (request.pastRate && request.placesLevels()) {
             request.pastRate = !from.throttle.admits(Quotes.fail(request, Reason.RATE_LIMITED));
         }
-        if (request.pastRate && admission.reserveFor(request) == NONE) {
+        if (request.pastRate && !admission.mayPassRate(from, request)) {
             fault = Reason.RATE_LIMITED;
         }
         if (fault == null) {

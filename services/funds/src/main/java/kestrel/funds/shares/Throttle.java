@@ -1,5 +1,6 @@
 package kestrel.funds.shares;
 
+import java.util.Arrays;
 import kestrel.funds.Waiters;
 import kestrel.funds.orders.RequestQueues;
 import kestrel.protocol.Request;
@@ -14,6 +15,8 @@ public final class Throttle {
         ORDER(1),
         /** Every order may need a cancel, and some come too late. */
         CANCEL(2),
+        /** Of a mass cancel beyond the rate of cancels, which turned out to take no order. */
+        SEARCH_IN_VAIN(1),
         CALL(1),
         /** Of a request that was lost. It never acts, but its rejection is remembered, which takes room. */
         RETRY(3),
@@ -29,6 +32,7 @@ public final class Throttle {
         }
     }
 
+    private static final Kind[] KINDS = Kind.values();
     private static final double SECOND_NANOS = 1e9;
 
     /** Work on this many rows counts as one more request. */
@@ -50,15 +54,21 @@ public final class Throttle {
     public int uncountedReceipts;
 
     private final Waiters clock;
+    private final Stalls stalls;
 
     /** For each kind, how many requests the key is ahead of its rate. */
     private final double[] ahead = new double[Kind.values().length];
 
+    /** For each kind, how many requests have been let in on account of the stall with this number. */
+    private final long[] excused = new long[Kind.values().length];
+
+    private long excusedStall;
     private long countedNanos;
     private int perSecond;
     private @Nullable Throttle trickle;
 
-    Throttle(long keyTag, Waiters clock) {
+    Throttle(long keyTag, Waiters clock, Stalls stalls) {
+        this.stalls = stalls;
         this.keyTag = keyTag;
         this.clock = clock;
     }
@@ -85,7 +95,17 @@ public final class Throttle {
         boolean within = ahead[kind.ordinal()] + 1
                 <= (double) perSecond * kind.multiple + (kind == Kind.RETRY ? SAVED_RETRIES : 0);
         ahead[kind.ordinal()] += within ? 1 : 0;
-        return within;
+        return within || isExcused(kind);
+    }
+
+    private boolean isExcused(Kind kind) {
+        if (excusedStall != stalls.number()) {
+            excusedStall = stalls.number();
+            Arrays.fill(excused, 0);
+        }
+        boolean isOwed = excused[kind.ordinal()] + 1 <= stalls.seconds() * perSecond * kind.multiple;
+        excused[kind.ordinal()] += isOwed ? 1 : 0;
+        return isOwed;
     }
 
     /** For what has just been admitted, and is put off for its client to send again. */
@@ -96,7 +116,7 @@ public final class Throttle {
     /** Counts a request for room that is nearly gone, which has a low rate whatever the key's limits. */
     public boolean admitsTrickle() {
         if (trickle == null) {
-            trickle = new Throttle(keyTag, clock);
+            trickle = new Throttle(keyTag, clock, stalls);
             trickle.setRate(TRICKLE_PER_SECOND);
         }
         return trickle.admits(Kind.ORDER);
@@ -108,6 +128,11 @@ public final class Throttle {
         return perSecond != 0 && ahead[kind.ordinal()] > (double) perSecond * kind.multiple;
     }
 
+    /** For what has been done although it was not admitted. */
+    public void charge(Kind kind, int rows) {
+        chargeRows(kind, ROWS_PER_REQUEST + rows);
+    }
+
     public void chargeRows(Kind kind, int rows) {
         ahead[kind.ordinal()] += perSecond == 0 ? 0 : (double) rows / ROWS_PER_REQUEST;
     }
@@ -116,7 +141,7 @@ public final class Throttle {
         if (clock.now() > countedNanos) {
             double earned = (clock.now() - countedNanos) / SECOND_NANOS * perSecond;
             countedNanos = clock.now();
-            for (Kind each : Kind.values()) {
+            for (Kind each : KINDS) {
                 ahead[each.ordinal()] = Math.max(0, ahead[each.ordinal()] - earned * each.multiple);
             }
         }

@@ -3,7 +3,9 @@ package kestrel.funds.shares;
 import java.util.ArrayList;
 import java.util.List;
 import kestrel.funds.Waiters;
+import kestrel.protocol.Stamp;
 import kestrel.protocol.funds.Envelope;
+import kestrel.state.LeaderContext;
 import org.agrona.collections.Long2ObjectHashMap;
 
 /** Each key's throttle. There are only as many as operators have made keys. */
@@ -11,18 +13,31 @@ public final class Throttles {
     private static final long HALF_LIFE_NANOS = 250_000_000;
 
     private final Waiters clock;
+    private final LeaderContext context;
+    private final Stalls stalls;
     private final Long2ObjectHashMap<Throttle> byKey = new Long2ObjectHashMap<>();
 
     private final List<Throttle> active = new ArrayList<>();
     private long recentRequests;
     private long halvedNanos;
 
-    public Throttles(Waiters clock) {
+    public Throttles(Waiters clock, LeaderContext context) {
         this.clock = clock;
+        this.context = context;
+        stalls = new Stalls(Stamp.micros(context.stampFloor()));
+    }
+
+    /** For each turn, and each message before it is decided. */
+    public void watchForStall() {
+        stalls.observe(context.micros());
     }
 
     public Throttle of(Envelope sender) {
-        Throttle throttle = byKey.computeIfAbsent(sender.keyTag(), keyTag -> new Throttle(keyTag, clock));
+        Throttle throttle = byKey.get(sender.keyTag());
+        if (throttle == null) {
+            throttle = new Throttle(sender.keyTag(), clock, stalls);
+            byKey.put(sender.keyTag(), throttle);
+        }
         throttle.setRate(sender.requestsPerSecond);
         return throttle;
     }

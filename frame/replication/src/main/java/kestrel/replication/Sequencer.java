@@ -48,9 +48,6 @@ final class Sequencer implements LogAuthor {
     private static final long FEEDBACK_WAIT_NANOS = 2_000_000;
 
     private static final long MAX_UNCOMMITTED_BYTES = 32 << 20;
-    /** Some 100,000 requests. It bounds the memory and the time of an undo (journal/undo.md). */
-    private static final long MAX_UNDO_BYTES = 32 << 20;
-
     private static final long WORK_NANOS = 20_000_000;
     /** So that the machine has its next round while this thread deals with the last. */
     private static final int ROUNDS_AHEAD = 2;
@@ -87,6 +84,7 @@ final class Sequencer implements LogAuthor {
     private final VenueEcho echo;
     private final LogQuota rations = new LogQuota();
     private final long gapNanos;
+    private final long maxUndoBytes;
 
     private final ArrayDeque<Round> running = new ArrayDeque<>();
     private final ArrayDeque<Round> unused = new ArrayDeque<>();
@@ -147,6 +145,7 @@ final class Sequencer implements LogAuthor {
         thrift = new BatchPacer(log.log.end(), group.host.platform().nanos());
         echo = new VenueEcho(group.partition, leaders);
         gapNanos = group.host.tuning().nanos(Setting.BATCH_GAP_US);
+        maxUndoBytes = group.host.tuning().get(Setting.UNDO_BYTES);
         inbox = new Inbox(group.host.tuning().get(Setting.CANCEL_BACKLOG_BYTES));
         lastStamp = log.lastStamp();
         feedback = new Feedback(group, wiring, state, lastStamp);
@@ -337,10 +336,10 @@ final class Sequencer implements LogAuthor {
     }
 
     private boolean awaitsCommits() {
-        if (undoBytes > MAX_UNDO_BYTES && running.isEmpty()) {
+        if (undoBytes > maxUndoBytes && running.isEmpty()) {
             undoBytes = state.forgetUndoUpTo(log.commitStamp());
         }
-        return undoBytes > MAX_UNDO_BYTES;
+        return undoBytes > maxUndoBytes;
     }
 
     /** Nothing is queued behind long feedback until requests can use their share, or later ones would wait for two such rounds. */
@@ -502,9 +501,7 @@ final class Sequencer implements LogAuthor {
         long saved = Math.min(log.commit(), log.log.durable());
         round.pressure = census.isShortOfDisk()
                 ? Reason.DISK_FULL
-                : log.log.end() - saved > MAX_UNCOMMITTED_BYTES || undoBytes > MAX_UNDO_BYTES
-                        ? Reason.OVERLOADED
-                        : null;
+                : log.log.end() - saved > MAX_UNCOMMITTED_BYTES || undoBytes > maxUndoBytes ? Reason.OVERLOADED : null;
         return round;
     }
 

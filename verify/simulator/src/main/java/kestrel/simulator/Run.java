@@ -99,7 +99,8 @@ public final class Run {
         world = new World(seed);
         random = world.newRandom();
         drill = plot.drill();
-        scenario = plot.applyTo(Scenario.draw(random, machines));
+        Scenario drawn = plot.applyTo(Scenario.draw(random, machines));
+        scenario = controls.has(Feature.WRONG_ELECTIONS) && seed % 2 == 0 ? drawn.withLittleUndo() : drawn;
         if (trace != null) {
             world.traceTo(trace.lines());
             trace.lines().accept(scenario.toString());

@@ -77,6 +77,11 @@ record Scenario(
                 faults, tuning.with(Setting.FUNDS_SEGMENT_BYTES, segment).with(Setting.DISK_BUDGET_BYTES, 6 * segment));
     }
 
+    /** With a leader that waits for commits after a few requests. */
+    Scenario withLittleUndo() {
+        return with(faults, tuning.with(Setting.UNDO_BYTES, 1024));
+    }
+
     /** Together, they strike about as often as the others do. */
     Scenario withMore(List<Fault> more) {
         List<Fault> all = new ArrayList<>(faults);

@@ -20,6 +20,7 @@ class ChaosFaultsTest {
         "lose-partition, others_longest_wait_ms",
         "old-disk-matching, faults",
         "lose-shard, rebuilt_shards",
+        "wrong-elections, deposed_leaders",
         "cut-from-gateways, elections"
     })
     void theClusterKeepsItsPromisesThrough(String scenario, String figures) {

@@ -50,6 +50,8 @@ public enum Setting {
     HELD_BATCHES(1 << 18, 2),
     /** From this much in a funds leader's queue on, cancels may go first. The default is more than a burst. */
     CANCEL_BACKLOG_BYTES(128 << 10, 0),
+    /** What a funds leader may hold for undoing batches that have not committed. It bounds an undo's time too (journal/undo.md). */
+    UNDO_BYTES(32 << 20, 1024),
 
     FUNDS_SEGMENT_BYTES(64 << 20, 512),
     FUNDS_CACHE_BYTES(256 << 20, 512),

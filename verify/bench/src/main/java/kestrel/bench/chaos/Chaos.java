@@ -114,6 +114,8 @@ public final class Chaos {
         for (SilentFailures.Kind kind : SilentFailures.Kind.values()) {
             all.put("silent-failures-" + word(kind), new SilentFailures(List.of(kind)));
         }
+        all.put("wrong-elections", new Depositions());
+        all.put("hand-overs", new HandOvers());
         all.put("long-run", new LongRun());
         all.put("snapshot-stall", new SnapshotStall());
         all.put("replay-storm", new ReplayStorm(ReplayStorm.Variant.ALL));

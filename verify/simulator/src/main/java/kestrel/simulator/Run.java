@@ -147,7 +147,10 @@ public final class Run {
         ward = new DegradationInjector(seed, world, scenario, cluster, evidence);
         operator = new Operator(seed, world, scenario, cluster, treasurer);
         clerk = new Clerk(seed, world, scenario, cluster, treasurer, evidence, controls);
-        elections = controls.has(Feature.WRONG_ELECTIONS) ? new WrongElections(world, cluster) : null;
+        elections = controls.has(Feature.WRONG_ELECTIONS)
+                ? new WrongElections(
+                        world, cluster, seed % 3 == 0 ? WrongElections.Break.FIRST : WrongElections.Break.LAST)
+                : null;
         usesControls = controls.used();
         massQuotes = controls.has(Feature.MASS_QUOTES);
         buysByAmount = controls.has(Feature.AMOUNTS);
@@ -200,10 +203,11 @@ public final class Run {
     }
 
     /** The seed's cluster with all kinds of traffic, and wrong elections in place of the storm. */
-    static Result ofWrongElections(long seed, @Nullable Trace trace) {
+    static Result ofWrongElections(long seed, WrongElections.Break linksBreak, @Nullable Trace trace) {
         Set<Feature> features = Feature.all(false);
         features.add(Feature.WRONG_ELECTIONS);
         Run run = new Run(seed, 0, Controls.draw(seed).with(features), Plot.PLAIN, trace);
+        Objects.requireNonNull(run.elections).breakLinks(linksBreak);
         run.stormless = true;
         return run.play();
     }

@@ -8,20 +8,33 @@ import kestrel.simworld.World;
 
 /**
  * Deposes leaders that are in good health, many times a second. Each is parted from the other members for a moment, and its links to
- * them break, so that they elect at once. It still hears the gateways, and so goes on deciding what will never commit.
+ * them break, so that they elect. It still hears the gateways, and so goes on deciding what will never commit.
  */
 final class WrongElections {
+    enum Break {
+        /** As the leader is parted. Its attempts to dial again are lost, so it stays away for longer. */
+        FIRST,
+        /** As it comes back, and only once the last leader follows again, so that no attempt to dial is lost. */
+        LAST
+    }
+
     private final World world;
     private final Cluster cluster;
     private final NetworkFaults network;
     private final RandomGenerator random;
+    private Break linksBreak;
     private boolean isOver;
 
-    WrongElections(World world, Cluster cluster) {
+    WrongElections(World world, Cluster cluster, Break linksBreak) {
+        this.linksBreak = linksBreak;
         this.world = world;
         this.cluster = cluster;
         network = new NetworkFaults(world);
         random = world.newRandom();
+    }
+
+    void breakLinks(Break when) {
+        linksBreak = when;
     }
 
     void start() {
@@ -38,14 +51,22 @@ final class WrongElections {
     }
 
     private void depose(Machine leader) {
-        List<Host> others = cluster.machines.stream()
+        List<Machine> followers = cluster.machines.stream()
                 .filter(other -> other.isFunds()
                         && other.process.partition() == leader.process.partition()
                         && !other.equals(leader))
-                .map(other -> other.host)
                 .toList();
-        Duration apart = Dice.millis(random, 10, 80);
-        others.forEach(other -> world.network().reset(leader.host, other));
+        if (linksBreak == Break.LAST && followers.stream().anyMatch(other -> !other.isLive() || other.leads())) {
+            return;
+        }
+        List<Host> others = followers.stream().map(other -> other.host).toList();
+        Duration apart = Dice.millis(random, 10, linksBreak == Break.FIRST ? 80 : 35);
+        Runnable reset = () -> others.forEach(other -> world.network().reset(leader.host, other));
+        if (linksBreak == Break.FIRST) {
+            reset.run();
+        } else {
+            world.after(apart.toNanos(), reset);
+        }
         network.cutBothWays(List.of(leader.host), others, apart);
     }
 }

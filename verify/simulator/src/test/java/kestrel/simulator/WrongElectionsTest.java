@@ -8,15 +8,17 @@ import kestrel.pipeline.spec.ClusterSpec;
 import kestrel.pipeline.spec.ServiceNames;
 import kestrel.platform.RarePath;
 import org.junit.jupiter.api.Tag;
-import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /** Healthy leaders are deposed many times a second, under every kind of traffic. No other fault leaves an undo unchecked. */
 @Tag("slow")
 class WrongElectionsTest {
     private static final int SEEDS = 8;
 
-    @Test
-    void everyPromiseHoldsAndEachUndoLeavesTheBytesOfAReload() {
+    @ParameterizedTest
+    @EnumSource
+    void everyPromiseHoldsAndEachUndoLeavesTheBytesOfAReload(WrongElections.Break linksBreak) {
         List<String> compared = new ArrayList<>();
         Run.Trace trace = new Run.Trace(
                 line -> {
@@ -27,7 +29,7 @@ class WrongElectionsTest {
                 false);
         long undos = 0;
         for (long seed = 1; seed <= SEEDS; seed++) {
-            Result result = Run.ofWrongElections(seed, trace);
+            Result result = Run.ofWrongElections(seed, linksBreak, trace);
 
             assertThat(result.failure()).as("seed " + seed).isEmpty();
             undos += result.rarePaths().getOrDefault(RarePath.ENTRIES_UNDONE, 0L);

@@ -48,17 +48,19 @@ final class LeaderPlacement {
             boolean hearsThird = message.flag();
             group.vouchedFor[thirdBeside(group.indexOf(from)).index()] = hearsThird;
             long degradedInTerm = message.varint();
-            if (degradedInTerm > 0) {
-                backoff.onDegradedLeader(degradedInTerm, nowNanos);
-            }
+            Degradation cause = null;
             if (message.hasRemaining()) {
                 LeaderPenalty penalty = LeaderPenalty.read(message);
                 Fitness fitness = Fitness.read(message);
                 penalty = penalty.readRest(message);
+                cause = message.hasRemaining() ? Degradation.read(message) : null;
                 group.penalties[group.indexOf(from)] = penalty;
                 rivals.put(from.peer(), new Rival(from.peer(), fitness, penalty, hearsThird, nowNanos));
             } else {
                 rivals.remove(from.peer());
+            }
+            if (degradedInTerm > 0) {
+                backoff.onDegradedLeader(degradedInTerm, cause, nowNanos);
             }
         });
     }
@@ -110,10 +112,10 @@ final class LeaderPlacement {
             ledTerm = group.term();
             ledSince = nowNanos;
         }
-        boolean failsAsLeader = leads && suspicion.isAcute();
+        boolean failsAsLeader = leads && own != null && suspicion.isAcute();
         tell(own, failsAsLeader, nowNanos);
-        if (failsAsLeader && own != null && !consensus.isHandingOver()) {
-            backoff.onDegradedLeader(ledTerm, nowNanos);
+        if (own != null && failsAsLeader && !consensus.isHandingOver()) {
+            backoff.onDegradedLeader(ledTerm, verdict(), nowNanos);
             handOver(own, better, nowNanos);
         } else if (leads && own != null && !consensus.isHandingOver() && nowNanos - ledSince >= unsteadyTenureNanos) {
             yieldToSteadier(own, nowNanos);
@@ -153,7 +155,7 @@ final class LeaderPlacement {
                 .filter(rival ->
                         better.stream().allMatch(other -> rival.fitness.flawBeside(other.fitness, rule) == null))
                 .toList();
-        boolean tenureOver = nowNanos - ledSince >= backoff.leastTenureNanos();
+        boolean tenureOver = nowNanos - ledSince >= backoff.leastTenureNanos(ledTerm, verdict());
         List<String> successors = best.stream()
                 .filter(rival -> best.stream().noneMatch(other -> rival.penalty.isWorseThan(other.penalty)))
                 .filter(rival -> tenureOver || own.isCutOffBeside(rival.fitness, rule))
@@ -195,6 +197,7 @@ final class LeaderPlacement {
             if (own != null) {
                 own.write(group.penalty.write(out));
                 group.penalty.writeRest(out);
+                Degradation.write(verdict(), out);
             }
             peer.link().send();
         }

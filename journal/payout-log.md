@@ -37,4 +37,26 @@ A file of 100,000 withdrawals, on one host with two shards and a folder as the w
 | This release, before `upgrade finalize` | 3.9, 2.8, 3.8 s |
 | With the witness (17 records a file) | 2.7, 2.6, 2.3 s |
 
-A restore that had undone those 300,000 claimed and booked them in 4.8 s. A bucket, and the latency of single withdrawals, were not measured. An errand reads at most 16 records, with a few round trips each, so a restore from a backup that is far behind a bucket's log will be slow.
+A restore that had undone those 300,000 claimed and booked them in 4.8 s.
+
+Eight HTTP clients then sent single withdrawals, each retrying under its reference, on a host whose load was 100 to 160. So these show orders of size only. In each run the ledger ended with every reference once, and the balances agreed.
+
+| Witness and venue | Median, longest | A second | Faults |
+|---|---|---|---|
+| A folder, one partition that was split twice under the load | 30 ms, 0.3 s | 230 | Leaders killed; a restore from before both splits, beside the running venue |
+| A folder, two partitions and a standby | 40 to 70 ms, 0.6 s | 170 | A planned switch, and a forced promotion back |
+| SeaweedFS, one partition | 71 ms, 0.2 s | 110 | Leader killed; the server paused for 14 s; a restore beside the running venue |
+| SeaweedFS, two partitions | 195 ms, 2.4 s | 14 | The same |
+
+**Partitions race for each number,** and SeaweedFS keeps the loser of a conditional write waiting for about 2 s. A log for each partition would end that, but a claim would then have to take every log, and the proof rests on there being one. A file's rows share records, so it is not built.
+A claim that was 6,700 payouts behind in the bucket took 22 s, with the old venue still paying: a request reads at most 16 records, with three round trips each.
+
+The same wait made the check of a new witness take over three minutes, with its twelve races one after another. Side by side they take 5 s, or about 15 s on a server that has just started.
+
+## A leader that cannot reach the witness
+
+| Option | Why not |
+|---|---|
+| Hand over after any failure | A witness that is away for all would keep the lead going round, and each turn holds up orders |
+| Every member reads the witness each second | Three times the requests, for a rare fault |
+| **A leader that has failed for 2 s asks its followers to read, and hands over to one that could** | Chosen. Followers do not try a write, so after a failed write a member does it only once in 30 s |

@@ -24,7 +24,8 @@ import picocli.CommandLine.Option;
         synopsisSubcommandLabel = "COMMAND",
         subcommands = UpgradeCommand.Finalize.class)
 public final class UpgradeCommand {
-    private static final int NAMED = 5;
+    /** Enough for the six members that a split adds, which an older cluster file lacks, and a few more. */
+    private static final int NAMED = 10;
 
     private UpgradeCommand() {}
 

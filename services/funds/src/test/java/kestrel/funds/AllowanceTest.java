@@ -157,6 +157,14 @@ class AllowanceTest extends Story {
     }
 
     @Test
+    void theLeaderOfAVenueThatHasLongBeenQuietAllowsOnlyASecond() {
+        passMillis(40_000);
+        failOver();
+
+        assertThat(accepted(attached(new Allowance(100, 0), 1), 400)).isEqualTo(100);
+    }
+
+    @Test
     void anAllowanceForAStallCannotBeSavedUp() {
         FakeClient limited = attached(new Allowance(100, 0), 1);
         passMillis(100);

@@ -8,7 +8,7 @@ final class Stalls {
     /** A leader that is well has a turn far more often. */
     private static final long LEAST_MICROS = 100_000;
 
-    /** A new leader cannot tell an outage from a venue that was quiet. */
+    /** A longer gap counts for nothing, since a new leader cannot tell it from a venue that was quiet, or is new. */
     private static final long MOST_MICROS = 30_000_000;
 
     private static final long DRAIN_MICROS = 2_000_000;
@@ -16,26 +16,27 @@ final class Stalls {
 
     private long lastMicros;
 
-    // Of the latest stall. Those that follow before a backlog has drained count as one.
+    // Of the latest stall. Shorter ones that follow before its backlog has drained add to it.
     private long number;
     private long lengthMicros;
     private long drainedAtMicros;
 
-    /** Takes the time of the log's last batch, or zero. */
+    /** Takes the time of the log's last batch. */
     Stalls(long lastBatchMicros) {
         lastMicros = lastBatchMicros;
     }
 
     /** For each turn and each message. */
     void observe(long nowMicros) {
-        long gap = lastMicros == 0 ? 0 : nowMicros - lastMicros;
-        if (gap > LEAST_MICROS) {
-            if (lastMicros >= drainedAtMicros) {
-                number++;
-                lengthMicros = 0;
-            }
-            lengthMicros = Math.min(MOST_MICROS, lengthMicros + gap);
-            drainedAtMicros = nowMicros + lengthMicros + DRAIN_MICROS;
+        long gap = nowMicros - lastMicros;
+        boolean isStall = gap > LEAST_MICROS && gap <= MOST_MICROS;
+        if (isStall && lastMicros < drainedAtMicros && gap < lengthMicros) {
+            lengthMicros += gap;
+            drainedAtMicros += gap;
+        } else if (isStall) {
+            number++;
+            lengthMicros = gap;
+            drainedAtMicros = nowMicros + gap + DRAIN_MICROS;
         }
         lastMicros = nowMicros;
     }

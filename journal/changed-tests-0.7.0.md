@@ -34,3 +34,5 @@ A fault test may be replaced only by one as strict, and someone other than its a
 | `LedgerSearchTest` | Its made-up trades have the price 1, and not 0 |
 | `QuotesTest` | A quote sent on hearing of a trip may be accepted, and must then end as `protection_tripped`. The rejection is still required, after a read of balances ([why](bugs/quote-is-accepted-after-its-pull-was-told.md)) |
 | `QuoteRulesTest`, `QuotePromisesTest` | A level whose lock is short must keep the lots that fit, where it had to be left out. |
+| Two cases of `FixCopiesTest` | They had parts of a mass cancel refused by the key's rate, which one that takes an order now passes. They first use up the allowance for those that find none. Their checks are unchanged. Not yet reviewed |
+| `ResentTest`'s upgrade from 0.5 | Its order is placed after going back to the old rules, and not before, since the new rules put it in tables that the old ones lack. Not yet reviewed |

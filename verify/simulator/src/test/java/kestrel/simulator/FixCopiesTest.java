@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.LongStream;
 import kestrel.protocol.Request;
 import kestrel.protocol.RequestOptions;
 import kestrel.protocol.Side;
@@ -126,7 +127,12 @@ class FixCopiesTest extends FixScene {
             firm.send(buy("a", account, 1, 10)).expect("150=0");
             run(250);
         }
+        leaveRoomForOneMassCancel(firm, 5);
         firm.send(massCancel("m"));
+        run(50);
+        assertThat(labelsOf(22).size() + labelsOf(23).size())
+                .as("some parts have been refused")
+                .isPositive();
         run(5000);
         List<Map<Integer, String>> told = firm.sync();
         assertThat(told).filteredOn(each -> ScriptedFirm.has(each, "150=4")).hasSize(14);
@@ -142,8 +148,14 @@ class FixCopiesTest extends FixScene {
             firm.send(buy("a", account, 1, 10)).expect("150=0");
             run(600);
         }
+        leaveRoomForOneMassCancel(firm, 2);
         firm.send(massCancel("m"));
-        run(90);
+        run(50);
+        // The parts of accounts that have no order left stay within the rate, and so keep the mass cancel open.
+        fromDesk(LongStream.range(15, 30)
+                .mapToObj(account -> new Request().massCancel(account, 76, Request.ALL_PAIRS))
+                .toArray(Request[]::new));
+        run(40);
         firm.skipToLast();
         long retried = Long.parseLong(firm.expect("150=4").getOrDefault(1, ""));
         gateway(0).stop(false, Duration.ofMillis(100));
@@ -156,6 +168,15 @@ class FixCopiesTest extends FixScene {
                 .filteredOn(each -> ScriptedFirm.has(each, "35=r|531=7"))
                 .hasSize(1);
         assertThat(labelsOf(retried)).hasSize(1);
+    }
+
+    /** A mass cancel that takes an order passes the key's rate, unless too many before it have found none. */
+    private void leaveRoomForOneMassCancel(ScriptedFirm firm, int requestsPerSecond) {
+        for (int i = 0; i < 4 * requestsPerSecond; i++) {
+            firm.send(massCancel("in vain " + i).replace("530=7", "530=1|55=B") + "|1=10");
+        }
+        assertThat(firm.sync()).anyMatch(each -> each.getOrDefault(58, "").startsWith("rate_limited"));
+        run(500 / requestsPerSecond);
     }
 
     @Test

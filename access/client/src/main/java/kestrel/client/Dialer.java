@@ -8,6 +8,7 @@ import kestrel.platform.Agent;
 import kestrel.platform.Connection;
 import kestrel.platform.Network;
 import kestrel.platform.Platform;
+import kestrel.platform.RarePath;
 import kestrel.platform.SilenceDetector;
 import kestrel.protocol.Decoder;
 import kestrel.protocol.Encoder;
@@ -249,6 +250,7 @@ final class Dialer {
     /** A standby is logged on already, so it is only asked how its gateway is. */
     private void dial(int index, long nowNanos) {
         if (standby != null && standby.index == index) {
+            platform.reached(RarePath.STANDBY_CONNECTION_ASKED);
             standby.becomeCandidate(nowNanos);
         } else {
             candidates.add(new Line(index, nowNanos));

@@ -1,7 +1,6 @@
 package kestrel.gateway;
 
 import java.util.function.DoubleSupplier;
-import java.util.function.LongSupplier;
 
 /**
  * The time by which a key earns its {@link FanOut}. That has fixed prices, for threads that get a core when they want one, so
@@ -11,14 +10,13 @@ final class FanOutClock {
     private static final double SLOWEST = 1.0 / 16;
     private static final double RECOVERY_NANOS = 10e9;
 
-    final LongSupplier real;
     private final DoubleSupplier starvedShare;
     private double pace = 1;
     private long readNanos;
     private long nanos;
 
-    FanOutClock(LongSupplier real, DoubleSupplier starvedShare) {
-        this.real = real;
+    FanOutClock(DoubleSupplier starvedShare) {
+
         this.starvedShare = starvedShare;
     }
 

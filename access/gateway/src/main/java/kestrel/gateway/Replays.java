@@ -4,6 +4,8 @@ import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.function.LongConsumer;
+import kestrel.platform.Platform;
+import kestrel.platform.RarePath;
 
 /**
  * Brings subscriptions that are a little behind up to the live feeds, by giving each only its own entries of the {@link Tail}. One that
@@ -20,6 +22,7 @@ final class Replays {
     /** Of one subscription, in one log. */
     private static final long MOST_BYTES = 16 << 10;
 
+    private final Platform platform;
     private final Tail tail;
     private final ShardFeeds[] shards;
     private final SubscriptionIndex index;
@@ -35,7 +38,8 @@ final class Replays {
     private long oldestEntry;
     private int missedCount;
 
-    Replays(Tail tail, ShardFeeds[] shards, SubscriptionIndex index) {
+    Replays(Platform platform, Tail tail, ShardFeeds[] shards, SubscriptionIndex index) {
+        this.platform = platform;
         this.tail = tail;
         this.shards = shards;
         this.index = index;
@@ -87,6 +91,7 @@ final class Replays {
                 logs.clear(log);
                 shards[log].catchUp(subscription);
             } else {
+                platform.reached(RarePath.REPLAYED_FROM_TAIL);
                 work += tail.lengthOf(missed[i]);
                 logs.set(log, shards[log].replay(feed, subscription, own));
             }

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SequencedSet;
 import kestrel.platform.Agent;
+import kestrel.platform.Platform;
 import kestrel.protocol.Key;
 import kestrel.protocol.Listing;
 import kestrel.protocol.MalformedException;
@@ -77,16 +78,16 @@ final class Reports implements Agent {
             Probe probe,
             long catchUpBytes,
             long tailNanos,
-            FanOutClock crowdClock) {
-        this.crowdClock = crowdClock;
+            Platform platform) {
+        crowdClock = new FanOutClock(platform::crowdedShare);
         tail = new Tail(shardCount + 1, catchUpBytes / TAIL_PART, tailNanos);
         interest = new SubscribedPartitions(backend, tail::forgetAll);
-        router = new EntryRouter(index, all, stopwatch, crowdClock.real);
+        router = new EntryRouter(index, all, stopwatch, platform::nanos);
         this.shardCount = shardCount;
         shards = new ShardFeeds[shardCount + 1];
         horizon = new CursorHorizon(place -> shards[place].liveStream(), probe.partitionToAsk);
         gaps = new Gaps(backend, (subscription, shard) -> shards[shard].add(subscription));
-        replays = new Replays(tail, shards, index);
+        replays = new Replays(platform, tail, shards, index);
         Arrays.setAll(
                 shards,
                 shard -> new ShardFeeds(

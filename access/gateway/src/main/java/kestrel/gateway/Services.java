@@ -46,7 +46,7 @@ final class Services implements Agent {
                 newProbe(() -> reachedPartition(0)),
                 memory.catchUpBytes(),
                 limits.tail().toNanos(),
-                new FanOutClock(platform::nanos, platform::crowdedShare));
+                platform);
         freshness = new Freshness(backend, forwarder, () -> reachedPartition(1));
         reach = new LogReachability(backend, ledger() + 1, this::reachedLogs);
         backend.answerOtherGateways(

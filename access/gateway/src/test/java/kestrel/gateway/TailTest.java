@@ -12,6 +12,10 @@ import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import kestrel.client.Checkpoint;
 import kestrel.client.Event;
+import kestrel.protocol.Encoder;
+import kestrel.protocol.PhaseChange;
+import kestrel.protocol.ResultWriter;
+import kestrel.protocol.Transfer;
 import kestrel.protocol.client.Accounts;
 import kestrel.protocol.client.ReportCursor;
 import org.junit.jupiter.api.Test;
@@ -95,6 +99,40 @@ class TailTest {
                 .hasSize(5000)
                 .doesNotHaveDuplicates();
         assertThat(rig.backends[1].catchUpStreams).isZero();
+    }
+
+    @Test
+    void noticesForEveryoneAndForItsAccountsAreReplayedToo() {
+        Checkpoint saved = leave(Accounts.range(1, 1));
+        Encoder entry = new Encoder();
+        new ResultWriter().wrap(entry).phase(new PhaseChange(0, 1, PhaseChange.Kind.AUCTION, 0, 0, 0));
+        rig.venue.append(0, entry);
+        rig.venue.announce(lane -> lane.transfer(new Transfer().set(2, 0, 5)));
+        rig.venue.announce(lane -> lane.transfer(new Transfer().set(1, 0, 7)));
+        rig.run(20);
+
+        assertThat(resume(saved, Accounts.range(1, 1)).notices)
+                .extracting(notice -> notice.getClass().getSimpleName())
+                .containsExactlyInAnyOrder("PhaseChanged", "Transferred");
+        assertThat(rig.backends[1].catchUpStreams).isZero();
+    }
+
+    @Test
+    void aCursorWithAFalseChecksumGetsNothingFromTheTail() {
+        ReportCursor honest = rig.connect(Rig.optionsFor(0).accounts(Accounts.range(1, 1)))
+                .client
+                .cursor();
+        ReportCursor forged = new ReportCursor(FakeVenue.SHARDS);
+        for (int shard = 0; shard < FakeVenue.SHARDS; shard++) {
+            forged.advance(
+                    shard, honest.position(shard), honest.chain(shard) + (shard == 0 ? 1 : 0), honest.stamp(shard));
+        }
+        rig.venue.match(buy(OTHER_ACCOUNT, 1, 0));
+        rig.run(20);
+
+        assertThat(rig.connect(Rig.optionsFor(1).accounts(Accounts.range(1, 1)).from(forged))
+                        .failure())
+                .isEqualTo("cursor_expired");
     }
 
     @Test

@@ -12,6 +12,8 @@ final class LoopChannel {
     private static final int MAX_KEPT_BYTES = 1 << 20;
     private static final int MAX_SPARES = 32;
     private static final int MAX_SPARE_BYTES = 4 << 20;
+    /** A gateway has dozens of these channels, which its smallest heap must hold too. */
+    private static final int HEAP_PER_SPARE_BYTE = 1024;
 
     interface Addressee {
         /** On the receiving loop. The bytes are valid only during the call. */
@@ -85,7 +87,10 @@ final class LoopChannel {
             parcel.addressees.get(i).onTaken(parcel.lengths.getIntLE(i * Integer.BYTES));
         }
         bytesOnTheWay -= parcel.bytes.writerIndex() + parcel.lengths.writerIndex();
-        if (parcel.bytes.capacity() <= MAX_KEPT_BYTES && spares.size() < MAX_SPARES && spareBytes < MAX_SPARE_BYTES) {
+        if (parcel.bytes.capacity() <= MAX_KEPT_BYTES
+                && spares.size() < MAX_SPARES
+                && spareBytes + parcel.bytes.capacity()
+                        < Math.min(MAX_SPARE_BYTES, to.heapBytes() / HEAP_PER_SPARE_BYTE)) {
             parcel.addressees.clear();
             parcel.lengths.clear();
             parcel.bytes.clear();

@@ -157,8 +157,8 @@ final class EntryRouter implements Router {
         } else if (kind == LaneRecord.PHASE) {
             feed.concernsEveryone();
             Notice.PhaseChanged notice = new Notice.PhaseChanged(Stamp.micros(feed.stream.stamp()), result.phase());
-            for (Subscription each : all) {
-                if (each.takesNotices && !each.accounts.isEmpty() && each.feeds[feed.shard] == feed) {
+            for (Subscription each : feed.membersAmong(all)) {
+                if (each.takesNotices && !each.accounts.isEmpty()) {
                     reports(each, feed).phase(notice);
                 }
             }

@@ -4,6 +4,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.PriorityQueue;
 import java.util.SequencedSet;
+import java.util.Set;
 import kestrel.protocol.Decoder;
 import kestrel.protocol.client.ReportCursor;
 import org.jspecify.annotations.Nullable;
@@ -22,6 +23,8 @@ final class Feed {
     /** A congested member that the feed waits for, because it is the only one. */
     @Nullable
     Subscription blocker;
+    /** Set on a feed that replays to one subscription. */
+    private @Nullable Subscription soleMember;
 
     /** Of its members alone, while the whole index has a crowd of others for the same accounts. It is dropped when one joins. */
     @Nullable
@@ -63,6 +66,19 @@ final class Feed {
     void useIndex(@Nullable SubscriptionIndex ofMembers) {
         ownIndex = ofMembers;
         passedSlices = 0;
+    }
+
+    /** For a feed that will have no other member. */
+    void joinAlone(Subscription member, SubscriptionIndex ofItAlone) {
+        join(member);
+        useIndex(ofItAlone);
+        soleMember = member;
+    }
+
+    /** For an event that concerns everyone. A replay must not look through the whole crowd for its one member. */
+    List<Subscription> membersAmong(Set<Subscription> all) {
+        return (soleMember == null ? all : Set.of(soleMember))
+                .stream().filter(any -> any.feeds[shard] == this).toList();
     }
 
     void advance(ReportCursor cursor) {

@@ -45,7 +45,7 @@ final class NoticeRouter implements Router {
                     shares.computeIfAbsent(member, _ -> new ArrayList<>()).add(event);
             if (event.account() == LaneEvent.EVERYONE) {
                 feed.concernsEveryone();
-                all.stream().filter(any -> feed.equals(any.feeds[feed.shard])).forEach(give);
+                feed.membersAmong(all).forEach(give);
             } else {
                 index.find(event.account(), feed, owners);
                 Arrays.stream(owners.found, 0, owners.count).forEach(give);

@@ -110,8 +110,7 @@ final class ShardFeeds {
 
     /** Gives a subscription the next entry of a feed that is at its place. Returns false if it was closed or set aside meanwhile. */
     boolean replay(Feed feed, Subscription subscription, SubscriptionIndex ofItAlone) {
-        feed.join(subscription);
-        feed.useIndex(ofItAlone);
+        feed.joinAlone(subscription, ofItAlone);
         var _ = router.route(feed, Objects.requireNonNull(feed.next()));
         boolean stayed = subscription.feeds[shard] == feed;
         if (stayed) {

@@ -175,7 +175,7 @@
         <artifactId>maven-surefire-plugin</artifactId>
         <version>3.5.4</version>
         <configuration>
-          <argLine>${test.compiler} -XX:+UseParallelGC --enable-native-access=ALL-UNNAMED --add-opens java.base/jdk.internal.misc=ALL-UNNAMED "-Djava.io.tmpdir=${java.io.tmpdir}"</argLine>
+          <argLine>${test.compiler} -XX:+UseParallelGC --enable-native-access=ALL-UNNAMED --add-opens java.base/jdk.internal.misc=ALL-UNNAMED -Djdk.util.jar.version=21 "-Djava.io.tmpdir=${java.io.tmpdir}"</argLine>
           <environmentVariables>
             <KESTREL_NO_WARM_UP>1</KESTREL_NO_WARM_UP>
           </environmentVariables>

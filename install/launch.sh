@@ -1,6 +1,7 @@
 # shellcheck shell=bash
 # What the launchers of a checkout and of an installed release share.
-java_options=(--enable-native-access=ALL-UNNAMED --add-opens=java.base/jdk.internal.misc=ALL-UNNAMED)
+# JavaCommand has the same options, and says why.
+java_options=(--enable-native-access=ALL-UNNAMED --add-opens=java.base/jdk.internal.misc=ALL-UNNAMED -Djdk.util.jar.version=21)
 
 fail() {
   echo "kestrel: $*" >&2

@@ -13,6 +13,12 @@ import java.util.stream.Stream;
 public final class JavaCommand {
     private static final String CACHE = "kestrel.cache";
 
+    /**
+     * From Java 22 on, the jar of zstd binds 56 functions through the foreign function API, which is a quarter of the cost of a start. Its classes
+     * for earlier versions call the same library through JNI (journal/restart-cost.md).
+     */
+    private static final String JNI_FOR_ZSTD = "-Djdk.util.jar.version=21";
+
     private JavaCommand() {}
 
     /** The start-up cache that the launcher found. */
@@ -28,6 +34,7 @@ public final class JavaCommand {
         command.addAll(options);
         command.addAll(
                 List.of("--enable-native-access=ALL-UNNAMED", "--add-opens=java.base/jdk.internal.misc=ALL-UNNAMED"));
+        command.add(JNI_FOR_ZSTD);
         command.addAll(List.of("-cp", classPath(), mainClass));
         return command;
     }

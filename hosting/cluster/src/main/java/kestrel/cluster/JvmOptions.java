@@ -31,6 +31,11 @@ public final class JvmOptions {
             -XX:Tier3InvocationThreshold=2000
             -XX:Tier3MinInvocationThreshold=1000
             -XX:Tier3CompileThreshold=20000
+            # Nor is the JDK's code that opens jars and links classes worth optimising, though it runs thousands of times.
+            -XX:Tier4InvocationThreshold=50000
+            -XX:Tier4MinInvocationThreshold=6000
+            -XX:Tier4CompileThreshold=150000
+            -XX:Tier4BackEdgeThreshold=400000
             # Netty would otherwise load the flight recorder.
             -Dio.netty.jfr.enabled=false
             """.formatted(LIGHT_CACHE);

@@ -16,6 +16,8 @@ final class SnapshotSchedule {
     private static final double MOST_OWED = 8;
     /** A slow snapshot must not stretch the replay owed at ordinary rates. */
     private static final long LONGEST_CYCLE_NANOS = 10_000_000_000L;
+    /** A shard's pairs stand still for as long as both twins replay, and a restarted twin replays in cold code. */
+    private static final long LONGEST_SHARD_CYCLE_NANOS = 3_000_000_000L;
     /** A snapshot slows a replay by about half, and most replays are over sooner than this. */
     private static final long CATCH_UP_CYCLE_NANOS = 30_000_000_000L;
     /** A lull, as after a large deposit, is a cheap time to snapshot. */
@@ -121,7 +123,8 @@ final class SnapshotSchedule {
 
     /** A snapshot that began at the last {@link #restart} is complete. */
     void finished(long nowNanos) {
-        restUntil = Math.min(nowNanos + REST_FACTOR * (nowNanos - takenAt), takenAt + LONGEST_CYCLE_NANOS);
+        long longestCycleNanos = ofShard ? LONGEST_SHARD_CYCLE_NANOS : LONGEST_CYCLE_NANOS;
+        restUntil = Math.min(nowNanos + REST_FACTOR * (nowNanos - takenAt), takenAt + longestCycleNanos);
     }
 
     /** The services of a process share one writer, and take it in the order in which their snapshots fell due. */

@@ -40,6 +40,22 @@ class SnapshotScheduleTest {
     }
 
     @Test
+    void aShardRestsForLessTimeAfterASlowSnapshotThanOtherServices() {
+        long second = 1_000_000_000;
+        Store.Progress overdue = new Store.Progress(0, 192 << 20, 0);
+        SnapshotSchedule other = new SnapshotSchedule(host(Tuning.DEFAULT));
+        SnapshotSchedule shard = new SnapshotSchedule(host(Tuning.DEFAULT));
+        shard.useShardLimit();
+        other.finished(2 * second);
+        shard.finished(2 * second);
+
+        assertThat(shard.takeTurn(3 * second - 1, overdue)).isFalse();
+        assertThat(shard.takeTurn(3 * second, overdue)).isTrue();
+        assertThat(other.takeTurn(10 * second - 1, overdue)).isFalse();
+        assertThat(other.takeTurn(10 * second, overdue)).isTrue();
+    }
+
+    @Test
     void aServiceThatTakesLittleOfItsUpstreamStillSnapshotsOnceItHasPassedAQuarterOfItsSize() {
         SnapshotSchedule schedule = new SnapshotSchedule(host(Tuning.DEFAULT));
 

@@ -158,6 +158,11 @@ public final class Rules {
         return reach(Rulebook.V0_7);
     }
 
+    /** Funds frees the start of a long FIX session store a little at a time. */
+    public boolean trimSessionStoresGradually() {
+        return reach(Rulebook.V0_7);
+    }
+
     /** Funds counts what each call has done, over all its copies. */
     public boolean countForCalls() {
         return reach(Rulebook.V0_7);

@@ -177,7 +177,7 @@ public final class FundsState {
         timers = new CancelTimers(memory);
         fences = new Fences(memory.addedIn(Rulebook.V0_3));
         keyNumbers = new KeyNumbers(memory.addedIn(Rulebook.V0_3));
-        sessionStores = new SessionStores(memory);
+        sessionStores = new SessionStores(memory, rules);
         expiries = new Deadlines(memory);
         inheritance = new Inheritance(memory.addedIn(Rulebook.V0_4), lanes);
         quotes = new QuoteState(memory.addedIn(Rulebook.V0_6), this);

@@ -11,11 +11,22 @@ import kestrel.state.LongArray;
 import kestrel.state.Lookahead;
 import kestrel.state.Memory;
 import kestrel.state.RecordTable;
+import kestrel.state.Rules;
 
 /** The session stores, by key and name. Their bytes lie in blocks, found by the session store's slot and the block's number. */
 public final class SessionStores {
     private static final int BLOCK_WORDS = 64;
     private static final int BLOCK_BYTES = BLOCK_WORDS * Long.BYTES;
+
+    /** A trim of more blocks than this frees them a few with each later seal, of any session store. */
+    private static final int MOST_FREED_AT_ONCE = 1024;
+
+    private static final int FREED_PER_SEAL = 64;
+
+    // The blocks that a trim has yet to free: their session store, the first one's number, and how many they are.
+    private static final int TRIMMED_STORE = 0;
+    private static final int FIRST_TRIMMED = 1;
+    private static final int TRIMMED = 2;
 
     private static final int WRITER = 0;
     private static final int GENERATION = 1;
@@ -36,7 +47,14 @@ public final class SessionStores {
     /** By the session store's slot, the length up to which room is kept for it. */
     private final LongArray claims;
 
-    public SessionStores(Memory memory) {
+    /** A busy session trims 10,000 blocks every few seconds, and to free them at once would hold up every order for milliseconds. */
+    private final LongArray trim;
+
+    private final Rules rules;
+
+    public SessionStores(Memory memory, Rules rules) {
+        this.rules = rules;
+        trim = memory.addedIn(Rulebook.V0_7).newArray();
         sessionStores = memory.newTable(END + 1);
         blocks = memory.newTable(BLOCK_WORDS);
         lookahead = new Lookahead(blocks);
@@ -50,7 +68,7 @@ public final class SessionStores {
     }
 
     public long bytes() {
-        return (long) blocks.size() * BLOCK_BYTES;
+        return (blocks.size() - trim.get(TRIMMED)) * BLOCK_BYTES;
     }
 
     public int find(long keyTag, long name) {
@@ -150,10 +168,35 @@ public final class SessionStores {
 
     public void seal(int sessionStore, long start) {
         sessionStores.set(sessionStore, SEALED, end(sessionStore));
-        if (start > start(sessionStore)) {
-            removeBlocks(sessionStore, start(sessionStore) / BLOCK_BYTES, start / BLOCK_BYTES);
-            sessionStores.set(sessionStore, START, start);
+        freeTrimmed(FREED_PER_SEAL);
+        if (start <= start(sessionStore)) {
+            return;
         }
+        long first = start(sessionStore) / BLOCK_BYTES;
+        long limit = start / BLOCK_BYTES;
+        if (limit - first > MOST_FREED_AT_ONCE && rules.trimSessionStoresGradually()) {
+            freeTrimmed(Long.MAX_VALUE);
+            trim.set(TRIMMED_STORE, sessionStore);
+            trim.set(FIRST_TRIMMED, first);
+            trim.set(TRIMMED, limit - first);
+        } else {
+            removeBlocks(sessionStore, first, limit);
+        }
+        sessionStores.set(sessionStore, START, start);
+    }
+
+    private void freeTrimmed(long mostBlocks) {
+        long count = Math.min(mostBlocks, trim.get(TRIMMED));
+        if (count > 0) {
+            long limit = trim.add(FIRST_TRIMMED, count);
+            trim.add(TRIMMED, -count);
+            removeBlocks((int) trim.get(TRIMMED_STORE), limit - count, limit);
+        }
+    }
+
+    /** With those that have been trimmed, and not yet freed. */
+    int heldBlocks() {
+        return blocks.size();
     }
 
     public void read(int sessionStore, long from, long to, Encoder out) {
@@ -167,6 +210,9 @@ public final class SessionStores {
     }
 
     public void remove(int sessionStore) {
+        if (trim.get(TRIMMED_STORE) == sessionStore) {
+            freeTrimmed(Long.MAX_VALUE);
+        }
         removeBlocks(sessionStore, start(sessionStore) / BLOCK_BYTES, Math.ceilDiv(end(sessionStore), BLOCK_BYTES));
         sessionStores.remove(sessionStore);
         if (claim(sessionStore) != 0) {

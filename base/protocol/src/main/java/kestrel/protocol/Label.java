@@ -41,6 +41,15 @@ public final class Label {
         return index * Long.BYTES < length ? Bytes.getLong(bytes, index * Long.BYTES) : 0;
     }
 
+    boolean is(String text) {
+        boolean same = text.length() == length;
+        // From the end, where ids that are counted differ.
+        for (int i = length - 1; same && i >= 0; i--) {
+            same = bytes[i] == text.charAt(i);
+        }
+        return same;
+    }
+
     /** Writes a {@link #word}, and returns the offset after its last character. */
     public static int putWord(long word, byte[] text, int offset) {
         Bytes.putLong(text, offset, word);

@@ -66,7 +66,11 @@ public record OrderState(String label, long price, long total, long filled, long
 
     /** For a caller that would make a state only to write it. */
     public static void write(String label, long price, long total, long filled, long filledValue, Encoder out) {
-        out.ascii(label).varint(price).varint(total).varint(filled).varint(filledValue);
+        writeNumbers(price, total, filled, filledValue, out.ascii(label));
+    }
+
+    static void writeNumbers(long price, long total, long filled, long filledValue, Encoder out) {
+        out.varint(price).varint(total).varint(filled).varint(filledValue);
     }
 
     public static OrderState read(Decoder in) {

@@ -9,10 +9,21 @@ public final class OrderStates {
 
     public @Nullable OrderState maker;
 
+    /** In a shard's log, in place of a label's length: it is the request's label, or the name of the request's target. */
+    static final int OWN_LABEL = 0x7E;
+
+    static final int TARGETS_NAME = 0x7F;
+
     private String lastLabel = "";
+    private boolean skipsLabels;
+
+    /** For a reader that needs none. Every state then has an empty one. */
+    public void skipLabels() {
+        skipsLabels = true;
+    }
 
     /** Takes any states that come next, and returns the first byte of the record that they belong to. */
-    public int readUpToRecord(Decoder in) {
+    public int readUpToRecord(Decoder in, Request cause) {
         if (requester != null || maker != null) {
             requester = null;
             maker = null;
@@ -20,9 +31,9 @@ public final class OrderStates {
         int firstByte = in.u8();
         while (firstByte == OrderState.OF_REQUESTER || firstByte == OrderState.OF_MAKER) {
             if (firstByte == OrderState.OF_MAKER) {
-                maker = read(in);
+                maker = read(in, cause);
             } else {
-                requester = read(in);
+                requester = read(in, cause);
             }
             firstByte = in.u8();
         }
@@ -30,8 +41,17 @@ public final class OrderStates {
     }
 
     /** A label is mostly the last state's, and need not be made again. */
-    private OrderState read(Decoder in) {
-        lastLabel = in.skipsText(lastLabel) ? lastLabel : RequestOptions.readLabel(in);
+    private OrderState read(Decoder in, Request cause) {
+        int first = in.hasRemaining() ? in.array()[in.offset()] : 0;
+        if (first == OWN_LABEL || first == TARGETS_NAME) {
+            in.skip(1);
+            Label label = first == OWN_LABEL ? cause.label() : cause.targetName();
+            lastLabel = skipsLabels || label.is(lastLabel) ? lastLabel : label.toString();
+        } else if (skipsLabels) {
+            in.skip(in.count());
+        } else if (!in.skipsText(lastLabel)) {
+            lastLabel = RequestOptions.readLabel(in);
+        }
         return OrderState.readAfter(lastLabel, in);
     }
 }

@@ -117,18 +117,18 @@ public final class ResultReader {
      * sets {@link #request} to its later order, as if that had just been placed.
      */
     public LaneRecord next() {
-        int firstByte = states.readUpToRecord(in);
+        int firstByte = states.readUpToRecord(in, request);
         visitedInVain = 0;
         if (firstByte == ResultWriter.VISITED) {
             visitedInVain = in.count();
-            firstByte = states.readUpToRecord(in);
+            firstByte = states.readUpToRecord(in, request);
         }
         if (detail != null) {
             detail = null;
         }
         if (firstByte == ResultWriter.DETAIL) {
             detail = in.code(DETAILS);
-            firstByte = states.readUpToRecord(in);
+            firstByte = states.readUpToRecord(in, request);
         }
         LaneRecord kind = LaneRecord.read(firstByte, in);
         switch (kind) {

@@ -46,11 +46,23 @@ public final class ResultWriter {
 
     private int tradeStart;
 
+    /** Has the texts of the request that a reader of the entry is at, as long as {@link #isNamed}. */
+    private final Request names = new Request();
+
+    private boolean isNamed;
+    private boolean refersToNames;
+
     public ResultWriter wrap(Encoder entry) {
         out = entry;
         codec.reset();
         inStepAt = NOWHERE;
+        isNamed = false;
         return this;
+    }
+
+    /** Whether a state's label that its request already has is left out. Releases before 0.7.0 repeat it. */
+    public void referToNames(boolean refers) {
+        refersToNames = refers;
     }
 
     /** Lets an entry that is still empty copy its requests from a slice, for as long as it has just the slice's own. */
@@ -68,11 +80,15 @@ public final class ResultWriter {
     public void request(Request request, long pairSeq) {
         requestStart = out.size();
         boolean inStep = inStepAt != NOWHERE && nextStart == inStepAt;
-        if (inStep && request.isPlain()) {
+        if (inStep && request.isOnlyNamed()) {
             out.raw(slice, nextStart, nextEnd - nextStart);
             codec.remember(request);
         } else {
             codec.write(request, out);
+        }
+        isNamed = refersToNames && request.has(OptionValues.LABEL | OptionValues.TARGET_NAME);
+        if (isNamed) {
+            names.copyFrom(request);
         }
         inStepAt = inStep ? nextEnd : NOWHERE;
         nextStart = NOWHERE;
@@ -137,6 +153,7 @@ public final class ResultWriter {
 
     /** A trade of an uncross. Its later order takes the place of a request, also in the events that follow. */
     public void cross(Request later, long pairSeq, Trade trade) {
+        isNamed = false;
         LaneRecord.CROSS.start(out).varint(pairSeq).varint(later.account).varint(later.clientOrderId);
         out.varint(later.pair)
                 .code(later.side)
@@ -148,7 +165,15 @@ public final class ResultWriter {
 
     /** Goes before an event of the request's order, if that is tracked. */
     public void orderState(OrderState state) {
-        state.write(out.u8(OrderState.OF_REQUESTER));
+        out.u8(OrderState.OF_REQUESTER);
+        boolean mayRefer = isNamed && !state.label().isEmpty();
+        boolean isOwn = mayRefer && names.label().is(state.label());
+        if (isOwn || (mayRefer && names.targetName().is(state.label()))) {
+            out.u8(isOwn ? OrderStates.OWN_LABEL : OrderStates.TARGETS_NAME);
+            OrderState.writeNumbers(state.price(), state.total(), state.filled(), state.valueOrStopPrice(), out);
+        } else {
+            state.write(out);
+        }
     }
 
     /** Goes before a trade with a tracked maker, and before that maker's {@code done}. */

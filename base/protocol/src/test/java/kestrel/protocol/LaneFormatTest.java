@@ -139,4 +139,41 @@ class LaneFormatTest {
     private static long any(Random random) {
         return random.nextBoolean() ? random.nextInt(2) : random.nextLong() >> random.nextInt(Long.SIZE);
     }
+
+    @Example
+    void aStateRefersToALabelThatItsRequestHasAndReadsTheSame() {
+        List<String> labels = List.of("ORD-1", "ORD-2", "other", "", "ORD-1");
+        Encoder repeating = statesWith(labels, false);
+        Encoder referring = statesWith(labels, true);
+
+        assertThat(repeating.size() - referring.size()).isEqualTo(3 * "ORD-1".length());
+        for (Encoder entry : List.of(repeating, referring)) {
+            ResultReader in = new ResultReader().wrap(new Decoder().wrap(entry));
+            List<String> read = new ArrayList<>();
+            while (in.hasNext()) {
+                in.next();
+                if (in.states.requester != null) {
+                    read.add(in.states.requester.label());
+                }
+            }
+            assertThat(read).containsExactly("ORD-1", "ORD-2", "other", "", "ORD-1", "ORD-1");
+        }
+    }
+
+    /** The last state is in an uncross, whose trade takes the request's place. */
+    private static Encoder statesWith(List<String> labels, boolean refers) {
+        Encoder out = new Encoder();
+        ResultWriter writer = new ResultWriter().wrap(out);
+        writer.referToNames(refers);
+        Request replace = new Request().replace(5, 60, 1, 40, 100, 3);
+        writer.request(replace.withLabel("ORD-2").withTargetName("ORD-1"), 77);
+        for (String label : labels) {
+            writer.orderState(new OrderState(label, 100, 3, 0, 0));
+            writer.resting(3, 0);
+        }
+        writer.cross(replace, 78, new Trade());
+        writer.orderState(new OrderState("ORD-1", 100, 3, 3, 300));
+        writer.done(Subject.REQUEST, Side.BUY, Outcome.FILLED, 0);
+        return out;
+    }
 }

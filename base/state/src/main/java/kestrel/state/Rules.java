@@ -173,6 +173,11 @@ public final class Rules {
         return reach(Rulebook.V0_7);
     }
 
+    /** A shard's log does not repeat, in an order's state, a label that the request has. */
+    public boolean referToNames() {
+        return reach(Rulebook.V0_7);
+    }
+
     /** An order trades no lot that would take the value of its fills past 63 bits, and ends instead. */
     public boolean endAtOverflow() {
         return reach(Rulebook.V0_7);

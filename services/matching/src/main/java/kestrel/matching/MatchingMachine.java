@@ -125,7 +125,7 @@ public final class MatchingMachine implements DerivedMachine {
 
     @Override
     public void apply(int source, long stamp, Decoder in, Encoder out) {
-        results.wrap(out);
+        results.wrap(out).referToNames(rules.referToNames());
         if (!rules.markLateResults()) {
             beginRulesEarly(in);
         }

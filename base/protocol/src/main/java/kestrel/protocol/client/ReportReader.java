@@ -79,7 +79,7 @@ public final class ReportReader {
     }
 
     public ReportRecord next(Decoder in) {
-        int firstByte = states.readUpToRecord(in);
+        int firstByte = states.readUpToRecord(in, request);
         ReportRecord kind = ReportRecord.of(firstByte);
         side = (firstByte & ReportRecord.SELL) != 0 ? Side.SELL : Side.BUY;
         switch (kind) {

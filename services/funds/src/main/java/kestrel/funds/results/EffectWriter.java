@@ -63,6 +63,7 @@ public final class EffectWriter implements FeedbackReducer {
 
     public EffectWriter(FundsState state) {
         heirs = new SplitInFlight(state);
+        results.states.skipLabels();
         partition = state.partition;
         listing = state.listing();
         earlierLeft = new long[listing.lanes()];

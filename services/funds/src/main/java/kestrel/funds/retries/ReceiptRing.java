@@ -1,5 +1,6 @@
 package kestrel.funds.retries;
 
+import static kestrel.state.LongArray.field;
 import static kestrel.funds.retries.RingIndex.NOWHERE;
 
 import java.util.function.LongPredicate;
@@ -22,6 +23,7 @@ import org.jspecify.annotations.Nullable;
 final class ReceiptRing {
     private static final int PAGE_SHIFT = 7;
     private static final int PAGE_WORDS = 1 << PAGE_SHIFT;
+    private static final int LINE_WORDS = 8;
     private static final int MAX_PAGES = 1 << 22;
     private static final long[] EMPTY_PAGE = new long[PAGE_WORDS];
     private static final int INDEXED_TOGETHER = 8 * PAGE_WORDS;
@@ -73,6 +75,9 @@ final class ReceiptRing {
     private int openFrame;
     private int openWords;
     private int openReceipts;
+
+    /** Keeps the compiler from dropping the loads. */
+    long touched;
 
     ReceiptRing(Memory memory) {
         frames = memory.newArray(PAGE_WORDS);
@@ -233,6 +238,11 @@ final class ReceiptRing {
             openFrame = (int) counters.add(FRAMES, 1);
         } else {
             counters.set(FREE_FRAME, frames.get(openFrame, 0));
+        }
+        // Each receipt would otherwise wait for memory, since the undo log reads what it replaces.
+        long page = frames.read(openFrame);
+        for (int word = 0; word < PAGE_WORDS; word += LINE_WORDS) {
+            touched += field(page, word);
         }
         pages.set(ringRow(endPlace), openFrame);
         endPlace = counters.add(END_PAGE, 1) << PAGE_SHIFT;

@@ -38,6 +38,7 @@ final class RingIndex {
     private final LongArray splits;
 
     private final long[] expected = new long[4 * Lookahead.GROUP];
+    private final long[] fetched = new long[expected.length];
     private final long[] displaced = new long[SEGMENT_BUCKETS * ENTRIES];
     private int expectedCount;
     private int segments = 1;
@@ -120,7 +121,15 @@ final class RingIndex {
 
     /** Pulls the expected buckets into the processor's cache, so that the misses overlap. */
     void fetch() {
-        touched += buckets.fetch(expected, expectedCount);
+        System.arraycopy(expected, 0, fetched, 0, expectedCount);
+        touched += buckets.fetch(fetched, expectedCount);
+        // Up to a fifth are full, and lead to the next.
+        int full = 0;
+        for (int i = 0; i < expectedCount; i++) {
+            fetched[full] = next((int) expected[i]);
+            full += 1 - hasLapsed(field(buckets.read((int) expected[i]), ENTRIES - 1));
+        }
+        touched += buckets.fetch(fetched, full);
         expectedCount = 0;
     }
 

@@ -1,7 +1,7 @@
 package kestrel.funds.retries;
 
-import static kestrel.state.LongArray.field;
 import static kestrel.funds.retries.RingIndex.NOWHERE;
+import static kestrel.state.LongArray.field;
 
 import java.util.function.LongPredicate;
 import kestrel.protocol.Outcome;

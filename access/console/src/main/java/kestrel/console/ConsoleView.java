@@ -130,18 +130,25 @@ final class ConsoleView {
                 .word("state", stateOf(process.name()));
     }
 
-    /** Only a leader whose venue has a standby gives its figures. */
+    /** Only a leader whose venue has a standby gives its figures. Of several, the worst counts. */
     private void writeStandby(Json out) {
-        round.answers().values().stream()
-                .filter(vitals -> !vitals.all(Vital.STANDBY_LAG_SECONDS).isEmpty())
-                .findFirst()
-                .ifPresent(leader -> out.name("standby")
-                        .object()
-                        .number("lag_ms", leader.sum(Vital.STANDBY_LAG_SECONDS) / 1000)
-                        .flag("attached", leader.sum(Vital.STANDBY_ATTACHED) > 0)
-                        .flag("ready", leader.sum(Vital.STANDBY_READY) > 0)
-                        .flag("witness_reached", leader.sum(Vital.WITNESS_REACHED) > 0)
-                        .endObject());
+        round.answers().entrySet().stream()
+                .filter(member ->
+                        !member.getValue().all(Vital.STANDBY_LAG_SECONDS).isEmpty())
+                .min(Comparator.<Map.Entry<String, Vitals>>comparingLong(
+                                member -> member.getValue().sum(Vital.STANDBY_READY))
+                        .thenComparingLong(member -> -member.getValue().sum(Vital.STANDBY_LAG_SECONDS)))
+                .ifPresent(member -> {
+                    Vitals leader = member.getValue();
+                    out.name("standby")
+                            .object()
+                            .number("lag_ms", leader.sum(Vital.STANDBY_LAG_SECONDS) / 1000)
+                            .flag("attached", leader.sum(Vital.STANDBY_ATTACHED) > 0)
+                            .flag("ready", leader.sum(Vital.STANDBY_READY) > 0)
+                            .text("why", round.standbyTroubles().getOrDefault(member.getKey(), ""))
+                            .flag("witness_reached", leader.sum(Vital.WITNESS_REACHED) > 0)
+                            .endObject();
+                });
     }
 
     private void writeRestrictions(Json out) {

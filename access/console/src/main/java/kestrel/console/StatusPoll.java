@@ -11,5 +11,11 @@ import kestrel.pipeline.spec.ProcessSpec;
  *
  * @param askedMillis by a clock that only rises while this gateway runs
  * @param connected those that could be asked, of which some may not have answered in time
+ * @param standbyTroubles by funds member: why it says that the standby is not ready, or an empty text
  */
-record StatusPoll(long askedMillis, List<ProcessSpec> processes, Set<String> connected, Map<String, Vitals> answers) {}
+record StatusPoll(
+        long askedMillis,
+        List<ProcessSpec> processes,
+        Set<String> connected,
+        Map<String, Vitals> answers,
+        Map<String, String> standbyTroubles) {}

@@ -10,11 +10,15 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import kestrel.pipeline.health.Inspector;
 import kestrel.pipeline.health.Vitals;
+import kestrel.pipeline.mesh.MessageType;
 import kestrel.pipeline.spec.ClusterSpec;
 import kestrel.pipeline.spec.ProcessSpec;
+import kestrel.pipeline.spec.Role;
 import kestrel.platform.Agent;
 import kestrel.platform.Platform;
+import kestrel.protocol.Encoder;
 import kestrel.protocol.Venue;
+import kestrel.replication.site.SiteStatus;
 import kestrel.runtime.EventLoop;
 import kestrel.runtime.LoopThread;
 import org.jspecify.annotations.Nullable;
@@ -110,6 +114,27 @@ final class Watcher {
             return Math.min(Math.min(due, nowNanos + PULSE_NANOS), inspector.step(nowNanos));
         }
 
+        /** A link answers in order, so these come before the figures that are asked for next. */
+        private static Map<String, String> askOfStandby(Inspector links) {
+            Map<String, String> troubles = new HashMap<>();
+            Venue known = links.venue();
+            for (ProcessSpec process : links.spec().processes()) {
+                if (process.role() == Role.FUNDS
+                        && known != null
+                        && known.sites().hasStandby()) {
+                    links.call(process.name(), MessageType.ASK_SITES, new Encoder(0), answer -> {
+                        SiteStatus status = answer == null ? null : SiteStatus.read(answer);
+                        if (status != null) {
+                            troubles.put(
+                                    process.name(),
+                                    status.obstacle().isEmpty() ? status.shortfall() : status.obstacle());
+                        }
+                    });
+                }
+            }
+            return troubles;
+        }
+
         private long advance(Inspector links, CompletableFuture<StatusPoll> result, long nowNanos) {
             if (open == null) {
                 List<ProcessSpec> processes = links.spec().processes();
@@ -123,6 +148,7 @@ final class Watcher {
                     return nowNanos + DIAL_POLL_NANOS;
                 }
                 Map<String, Vitals> answers = new HashMap<>();
+                Map<String, String> standbyTroubles = askOfStandby(links);
                 for (String name : List.copyOf(connected)) {
                     links.vitals(name, vitals -> {
                         if (vitals == null) {
@@ -133,13 +159,17 @@ final class Watcher {
                     });
                 }
                 askedNanos = nowNanos;
-                open = new StatusPoll(nowNanos / 1_000_000, processes, connected, answers);
+                open = new StatusPoll(nowNanos / 1_000_000, processes, connected, answers, standbyTroubles);
             }
             if (!open.answers().keySet().containsAll(open.connected()) && nowNanos < askedNanos + PATIENCE_NANOS) {
                 return askedNanos + PATIENCE_NANOS;
             }
             StatusPoll done = new StatusPoll(
-                    open.askedMillis(), open.processes(), Set.copyOf(open.connected()), Map.copyOf(open.answers()));
+                    open.askedMillis(),
+                    open.processes(),
+                    Set.copyOf(open.connected()),
+                    Map.copyOf(open.answers()),
+                    Map.copyOf(open.standbyTroubles()));
             open = null;
             wanted = null;
             venue = links.venue();

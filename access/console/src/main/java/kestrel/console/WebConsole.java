@@ -7,6 +7,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import kestrel.apis.ApiServers;
+import kestrel.pipeline.spec.ProcessSpec;
+import kestrel.platform.Address;
 import kestrel.protocol.Key;
 import kestrel.protocol.Sites;
 import kestrel.protocol.Venue;
@@ -42,6 +44,7 @@ public final class WebConsole {
         WebConsole console = new WebConsole(apis);
         return List.of(
                 Route.open("/console/state", console::serveState),
+                Route.open("/console/gateways", console::serveGateways),
                 Route.open("/console/*", exchange -> console.serveFile(exchange.rest(), exchange)),
                 Route.open("/", exchange -> console.serveFile("index.html", exchange)));
     }
@@ -80,6 +83,21 @@ public final class WebConsole {
             new ConsoleView(round, apis.directory().venue(), exchange.login().key(), apis.site()::url).write(out);
             exchange.answer(200, out.endObject());
         });
+    }
+
+    /** From the cluster file. It needs no key, since none can be checked in an outage, and every client is given these addresses. */
+    private void serveGateways(Exchange exchange) {
+        Json out = new Json().object().name("gateways").array();
+        for (ProcessSpec process : apis.site().spec().processes()) {
+            Address http = process.endpoints().http();
+            if (http != null && !process.name().equals(apis.name())) {
+                out.object()
+                        .text("name", process.name())
+                        .text("console", apis.site().url(http))
+                        .endObject();
+            }
+        }
+        exchange.answer(200, out.endArray().endObject());
     }
 
     private void serveFile(String name, Exchange exchange) {

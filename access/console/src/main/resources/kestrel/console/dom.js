@@ -32,10 +32,7 @@ export const hint = text => html('p', {class: 'hint'}, text);
 
 export const problem = text => html('p', {class: 'error'}, text);
 
-const LONGEST_UNBROKEN = 12;
-
-export const row = (attributes, ...cells) =>
-  html('tr', attributes, cells.map(cell => html('td', cell?.length <= LONGEST_UNBROKEN ? {class: 'short'} : {}, cell)));
+export const row = (attributes, ...cells) => html('tr', attributes, cells.map(cell => html('td', {}, cell)));
 
 export const toned = (tone, text) => html('span', {class: `toned ${tone}`}, text);
 

@@ -6,6 +6,8 @@ const SENTENCES = {
   results_pending: 'Funds is waiting for a shard that is not answering.',
   not_ready: 'This gateway is out of touch with funds.',
   unknown: 'The venue did not answer in time.',
+  ledger_unavailable: 'The ledger cannot be read now.',
+  not_active: 'This starts once the upgrade is finalized.',
   overloaded: 'The venue is too busy to answer now.',
   rate_limited: 'This key is asking too often.',
   forbidden: 'This key may not see that.',

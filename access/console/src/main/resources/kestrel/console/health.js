@@ -37,7 +37,10 @@ function standbyTrouble({standby}) {
   if (!standby) return false;
   if (!standby.attached) return 'the standby site is detached, and cannot be promoted';
   const waiting = standby.lag_ms >= 1000;
-  if (!standby.ready) return `the standby site is not ready${waiting ? ', and transfers wait for it' : ''}: see kestrel standby status`;
+  if (!standby.ready) {
+    const why = standby.why ? ` (${standby.why})` : '';
+    return `the standby site is not ready${waiting ? ', and transfers wait for it' : ''}: it is ${count(standby.lag_ms)} ms behind${why}`;
+  }
   if (waiting) return `transfers wait for the standby site, which is ${count(standby.lag_ms)} ms behind`;
   return !standby.witness_reached && 'the witness is out of reach, so losing the standby site would stop trading';
 }

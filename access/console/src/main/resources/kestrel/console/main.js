@@ -18,6 +18,7 @@ const LONG_GAP_MILLIS = 5000;
 /** The latest state, and the latest in which the gateway saw the cluster, each with when it came. */
 let latest = null;
 let before = null;
+let inOutage = false;
 
 function showVerdict(tone, text) {
   byId('verdict').className = tone;
@@ -31,6 +32,21 @@ function showChanges(changes, when) {
   while (list.children.length > MOST_CHANGES) list.lastChild.remove();
 }
 
+/** The charts go on, with a gap, since what led up to an outage matters most during it. */
+function showOutage(now) {
+  if (!latest) return;
+  if (!inOutage) showChanges([['bad', 'funds has no leader that this gateway can reach']], clock(now.at));
+  showCharts(now.time, null, !inOutage && 'bad');
+  inOutage = true;
+}
+
+/** They need no key, so that a page which was loaded in an outage has them too. */
+async function showOthers() {
+  const others = await fetch('/console/gateways').then(response => response.json()).catch(() => null);
+  if (!others?.gateways) return setTimeout(showOthers, 1000);
+  show(byId('others'), others.gateways.map(other => html('a', {href: other.console}, other.name)));
+}
+
 function showState(state, askedTime) {
   const now = {state, at: Date.now(), time: performance.now()};
   byId('lost').hidden = byId('sign-in').hidden = true;
@@ -39,8 +55,11 @@ function showState(state, askedTime) {
   document.querySelector('main').classList.toggle('outline', Boolean(state.outline));
   if (state.outline) {
     showVerdict(...verdictOfOutline(state));
+    showOutage(now);
     return showOutline(state);
   }
+  if (inOutage) showChanges([['good', 'funds has a leader again']], clock(now.at));
+  inOutage = false;
   showVerdict(...verdict(state));
   // Viewers share rounds, so the same one can come twice.
   if (state.asked_ms === latest?.state.asked_ms) return;
@@ -115,6 +134,11 @@ byId('sign-in').addEventListener('submit', event => {
 });
 byId('sign-out').addEventListener('click', signOut);
 addEventListener('hashchange', takeKeyFromLink);
+// Each gateway has a store of its own, which signing out at another cannot reach. So a key outlasts only a reload.
+if (performance.getEntriesByType('navigation')[0]?.type !== 'reload') forgetKey();
+addEventListener('pageshow', event => event.persisted && signOut());
+addEventListener('click', event => event.target.closest('a') && !event.ctrlKey && !event.metaKey && forgetKey());
 takeKeyFromLink();
+showOthers();
 byId('sign-in').hidden = hasKey();
 everySecond(refresh);

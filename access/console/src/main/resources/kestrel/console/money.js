@@ -1,5 +1,6 @@
 // Assets, one pair's market, and one account.
 import {everySecond, get} from './api.js';
+import {showCandles, showNoCandles} from './candles.js';
 import {byId, hint, html, problem, row, show, table, toned} from './dom.js';
 import {sentence} from './errors.js';
 import {amount, clock, count, plural} from './format.js';
@@ -46,7 +47,9 @@ function column(texts) {
   return text => amount(text) + (most && !places(text) ? '.' : '') + '0'.repeat(most - places(text));
 }
 
-function marketTables(depth, trades) {
+/** `found` is null if the trades could not be read. */
+function marketTables(depth, found) {
+  const trades = found ?? [];
   const levels = [...depth.asks, ...depth.bids];
   const largest = Math.max(...levels.map(level => Number(level.quantity)));
   const price = column([...levels, ...trades].map(each => each.price));
@@ -55,7 +58,7 @@ function marketTables(depth, trades) {
     toned(side, price(level.price)), quantity(level.quantity), count(level.orders));
   const tradeRow = trade => row({title: `trade ${trade.trade_seq}, a ${trade.taker_side}`},
     trade.reversed ? toned('bad', 'reversed') : clock(trade.time_us / 1000), toned(trade.taker_side, price(trade.price)), quantity(trade.quantity));
-  const noTrades = isServed(venue.settlement) ? 'No trades to show. The ledger has any earlier ones.' : 'Earlier trades cannot be read without settlement.';
+  const noTrades = found ? 'No trades yet.' : 'Trades cannot be read without settlement.';
   return [
     levels.length
       ? table(['Price', 'Quantity', 'Orders'], [...depth.asks.toReversed().map(levelRow('sell')), ...depth.bids.map(levelRow('buy'))])
@@ -78,6 +81,16 @@ function obstacle(listed) {
   return !isServed(shard) && !isBlind(venue) && `The book of ${pair} cannot be shown: shard ${listed.shard} has no live twin.`;
 }
 
+/** Newest first, or null. The book is shown without them. */
+const latestTrades = async () => isServed(venue.settlement)
+  ? get('/v1/trades', {pair}, STALE_MILLIS).then(({trades}) => trades.slice(-TRADES).toReversed(), () => null)
+  : null;
+
+async function showChart() {
+  if (!venue.pairs.some(each => each.name === pair)) return showNoCandles(hint('Choose a pair.'));
+  return isServed(venue.settlement) ? showCandles(pair) : showNoCandles(problem('Candles cannot be read without settlement.'));
+}
+
 async function showMarket() {
   const asked = ++marketAsked;
   const showIfWanted = content => asked === marketAsked && show(byId('market'), content);
@@ -86,8 +99,8 @@ async function showMarket() {
   if (obstacle(listed)) return showIfWanted(problem(obstacle(listed)));
   const stale = setTimeout(() => showIfWanted(hint(`Waiting for the book of ${pair}.`)), STALE_MILLIS);
   const caption = ({auction}) => hint(`${pair} is ${PAIR_WORDS[listed.state]}.${auction ? describeAuction(auction) : ''}`);
-  const content = await Promise.all([get('/v1/depth', {pair, limit: LEVELS}), get('/v1/trades', {pair})])
-    .then(([depth, {trades}]) => [caption(depth), ...marketTables(depth, trades.slice(-TRADES).toReversed())], error => problem(sentence(error)));
+  const content = await Promise.all([get('/v1/depth', {pair, limit: LEVELS}), latestTrades()])
+    .then(([depth, trades]) => [caption(depth), ...marketTables(depth, trades)], error => problem(sentence(error)));
   clearTimeout(stale);
   showIfWanted(content);
 }
@@ -104,7 +117,7 @@ function accountTables(account, balances, orders) {
     balances.length > 0 && table(['Asset', 'Available', 'Locked', 'Unsettled'], balances.map(balance =>
       row({}, balance.asset, amount(balance.available), amount(balance.locked), amount(balance.unsettled)))),
     orders.length > 0 && table(['Order', 'Pair', 'Side', 'Price', 'Open', 'Label'], orders.slice(0, MOST_ORDERS).map(order =>
-      row({}, order.client_order_id, order.pair, toned(order.side, order.side), amount(order.price), amount(order.quantity), order.label))),
+      row({}, order.client_order_id, order.pair, toned(order.side, order.side), amount(order.price), amount(order.quantity), html('span', {class: 'label'}, order.label)))),
   ];
 }
 
@@ -140,7 +153,9 @@ function choosePair() {
   if (chosen === pair) return;
   pair = chosen;
   show(byId('market'), hint(`Waiting for the book of ${pair}.`));
+  showNoCandles(hint(`Waiting for the candles of ${pair}.`));
   showMarket();
+  showChart();
 }
 
 export function showMoney(state) {
@@ -155,7 +170,8 @@ export function startMoney(state) {
   onSubmit('pair-form', choosePair);
   onSubmit('account-form', () => showAccount(byId('account').value.trim()));
   byId('pair').addEventListener('change', choosePair);
+  byId('interval').addEventListener('change', showChart);
   show(byId('holdings'), hint("Enter an account's number. Account 0 collects the fees."));
   if (state.pairs.length <= MOST_PAIRS_TO_PRESELECT) pair = byId('pair').value = state.pairs[0]?.name ?? '';
-  everySecond(() => document.hidden ? Promise.resolve() : showMarket());
+  [showMarket, showChart].forEach(task => everySecond(async () => document.hidden || task()));
 }

@@ -56,14 +56,15 @@ class ConsoleViewTest {
     private static ConsoleView ofFunds(Map<String, Vitals> answers) {
         List<ProcessSpec> member = List.of(new ProcessSpec("funds-0", Role.FUNDS, new Address("hidden", 1), 0, null));
         Key key = new Key("desk", "", Key.Access.OPERATE, 0, Long.MAX_VALUE);
-        return new ConsoleView(new StatusPoll(0, member, answers.keySet(), answers), VENUE, key, Address::toString);
+        return new ConsoleView(
+                new StatusPoll(0, member, answers.keySet(), answers, Map.of()), VENUE, key, Address::toString);
     }
 
     private static String shownTo(long firstAccount, long lastAccount) {
         Vitals settlement = new Vitals();
         settlement.add(Vital.SERVICE_LIVE, ServiceNames.SETTLEMENT, true);
         settlement.add(Vital.ASSET_HELD, "0", 123_456);
-        StatusPoll round = new StatusPoll(0, List.of(), Set.of(), Map.of("settlement-0", settlement));
+        StatusPoll round = new StatusPoll(0, List.of(), Set.of(), Map.of("settlement-0", settlement), Map.of());
         Json out = new Json().object();
         new ConsoleView(
                         round,

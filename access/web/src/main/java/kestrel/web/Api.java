@@ -20,6 +20,8 @@ final class Api {
         routes.add(new Route("POST", MassQuote.PATH, false, MassQuote::serve));
         routes.add(Route.get(TradingStream.PATH, TradingStream::open));
         routes.add(Route.get(MarketStream.PATH, MarketStream::open));
+        routes.add(Route.get(HistoryStream.TICKERS_PATH, HistoryStream::openTickers));
+        routes.add(Route.get(HistoryStream.CANDLES_PATH, HistoryStream::openCandles));
         routes.add(Route.get(PostTradeStream.PATH, PostTradeStream::open));
         routes.add(Route.open("/openapi.json", exchange -> exchange.answer(200, "application/json", OpenApi.DOCUMENT)));
         return routes;

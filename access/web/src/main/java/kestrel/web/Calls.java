@@ -39,7 +39,7 @@ final class Calls {
     /** As a row, and as text. */
     private static final int ORDER_BYTES = 384;
 
-    private static final int TRADES_BYTES = 16 << 10;
+    private static final long MARKET_ROW_BYTES = 128;
     private static final int PAGE_BYTES = 512 << 10;
 
     /** Writes an answer's fields into an open object. */
@@ -63,7 +63,7 @@ final class Calls {
         if (UnlistedPair.isCode(pair)) {
             return shift.failUnlisted(fields.pairName(), listed);
         }
-        if (operation == Operation.DEPTH || operation == Operation.TRADES) {
+        if (operation == Operation.DEPTH) {
             shift.requireMarketData(pair);
         }
         return switch (operation) {
@@ -115,7 +115,9 @@ final class Calls {
             case LISTING -> listing(shift, client);
             case KEY -> completedFuture((_, out) -> writeKey(login.key(), out));
             case DEPTH -> shift.prices.depth(pair, levels(fields));
-            case TRADES -> shift.prices.trades(listed.listing().listingsOf(listed.pair(pair)));
+            case TRADES -> MarketCalls.trades(pair, fields, shift, login.key());
+            case CANDLES -> MarketCalls.candles(pair, fields, shift, login.key());
+            case TICKERS -> MarketCalls.tickers(pair, shift, login.key());
             case NEW, CANCEL, REPLACE, QUOTE, PROTECT, MASS_CANCEL ->
                 throw new IllegalArgumentException(operation + " is a request");
         };
@@ -134,7 +136,8 @@ final class Calls {
     static long answerBytes(Operation operation, Fields fields) {
         return switch (operation) {
             case DEPTH -> 2L * LEVEL_BYTES * levels(fields);
-            case TRADES -> TRADES_BYTES;
+            case TRADES, CANDLES -> MARKET_ROW_BYTES * MarketCalls.rows(fields);
+            case TICKERS -> PAGE_BYTES / 4;
             case HISTORY, LEDGER, ORDER_FEED -> PAGE_BYTES;
             default -> 0;
         };

@@ -49,7 +49,11 @@ enum Field {
     BIDS,
     ASKS,
     WINDOW_MS,
-    VALUE;
+    VALUE,
+    INTERVAL(Arrays.stream(Interval.values()).map(interval -> interval.word).toList()),
+    FROM,
+    TO,
+    AFTER;
 
     static final List<Field> ALL = List.of(values());
     private static final Map<String, Field> BY_WORD =
@@ -61,7 +65,11 @@ enum Field {
     private final List<String> choices;
 
     Field(Enum<?>... choices) {
-        this.choices = Arrays.stream(choices).map(Words::of).toList();
+        this(Arrays.stream(choices).map(Words::of).toList());
+    }
+
+    Field(List<String> choices) {
+        this.choices = choices;
     }
 
     static @Nullable Field named(String word) {

@@ -8,6 +8,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import kestrel.client.Markets;
+import kestrel.history.MarketPage;
+import kestrel.history.MarketQuery;
 import kestrel.history.Page;
 import kestrel.history.Search;
 import kestrel.pipeline.spec.Secrets;
@@ -24,7 +26,9 @@ final class LedgerPages {
         SETTLED,
         STREAMED,
         CURRENT,
-        ORDERS
+        ORDERS,
+        MARKET,
+        MARKET_STREAMED
     }
 
     /** @param partitions those that the search waits for. Each set has places of its own too, since any of them may be away */
@@ -105,12 +109,25 @@ final class LedgerPages {
                 () -> OrderFeed.read(ledger, key, from, markets.listing().shards(), secret));
     }
 
+    CompletableFuture<MarketPage> market(Key key, MarketQuery query) {
+        return search(new Places(Kind.MARKET), key.id(), () -> ledger.marketPage(query));
+    }
+
+    /** For all the gateway's streams, which share one of each kind. */
+    CompletableFuture<MarketPage> streamedMarket(MarketQuery query) {
+        return search(new Places(Kind.MARKET_STREAMED), "", () -> ledger.marketPage(query));
+    }
+
     SignedCursor bookmark(Fields fields, Field field, Markets markets) {
         return SignedCursor.from(fields, field, markets.listing(), secrets.get().signing());
     }
 
     private <T> CompletableFuture<T> search(Places places, Key key, Supplier<Optional<T>> search) {
-        Running place = new Running(places, key.id());
+        return search(places, key.id(), search);
+    }
+
+    private <T> CompletableFuture<T> search(Places places, String keyId, Supplier<Optional<T>> search) {
+        Running place = new Running(places, keyId);
         if (!start(place)) {
             return CompletableFuture.failedFuture(
                     HttpError.of(Reason.OVERLOADED, "too many searches of the ledger are running"));
@@ -130,11 +147,12 @@ final class LedgerPages {
 
     /** One key can take only half of the places. */
     private synchronized boolean start(Running place) {
+        int most = place.places.kind.compareTo(Kind.MARKET) >= 0 ? Limits.MARKET_SEARCHES : Limits.LEDGER_SEARCHES;
         return running.stream()
                                 .filter(other -> other.places.equals(place.places))
                                 .count()
-                        < Limits.LEDGER_SEARCHES
-                && Collections.frequency(running, place) < Limits.LEDGER_SEARCHES / 2
+                        < most
+                && Collections.frequency(running, place) < most / 2
                 && running.add(place);
     }
 

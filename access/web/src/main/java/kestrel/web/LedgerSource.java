@@ -2,6 +2,8 @@ package kestrel.web;
 
 import java.util.Map;
 import java.util.Optional;
+import kestrel.history.MarketPage;
+import kestrel.history.MarketQuery;
 import kestrel.history.Page;
 import kestrel.history.Search;
 
@@ -15,6 +17,11 @@ public interface LedgerSource {
 
     /** A page of each of some shards' logs, by shard. They too reflect all that had been told. */
     default Optional<Map<Integer, Page>> shardPages(Map<Integer, Search> searches) {
+        return Optional.empty();
+    }
+
+    /** Trades, candles or tickers. It waits only briefly for settlement. */
+    default Optional<MarketPage> marketPage(MarketQuery query) {
         return Optional.empty();
     }
 }

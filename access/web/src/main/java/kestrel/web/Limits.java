@@ -47,6 +47,12 @@ final class Limits {
     /** At once, in one gateway. */
     static final int LEDGER_SEARCHES = 8;
 
+    /** The same for trades, candles and tickers, which take far less. */
+    static final int MARKET_SEARCHES = 64;
+
+    /** In a page of trades or candles. */
+    static final int MARKET_ROWS = 1000;
+
     static final int DEPTH_LEVELS = 10_000;
     static final int MARKET_PAIRS = 1000;
 

@@ -68,17 +68,9 @@ final class MarketStream implements WebSocket.Stream {
         if (withOrders && !exchange.connection.shift.loop.apis().directory().hasPublicIds()) {
             throw HttpError.of(Reason.NOT_ACTIVE, "the feed by order starts once the venue's upgrade is finalized");
         }
-        Markets markets = exchange.markets();
-        List<String> names = List.of(fields.text(Field.PAIRS).split(",", -1));
-        for (String name : names) {
-            if (UnlistedPair.isCode(markets.pairOrCode(name))) {
-                exchange.ask(0, () -> exchange.connection.shift.failUnlisted(name, markets), _ -> {});
-                return;
-            }
-        }
-        int[] pairs = names.stream().mapToInt(markets::pairOrCode).distinct().toArray();
-        if (pairs.length > Limits.MARKET_PAIRS) {
-            throw HttpError.malformed("a stream takes at most " + Limits.MARKET_PAIRS + " pairs");
+        int[] pairs = pairsOf(fields, exchange);
+        if (pairs.length == 0) {
+            return;
         }
         exchange.connection.shift.requireMarketData(pairs);
         boolean binary = exchange.request
@@ -89,6 +81,23 @@ final class MarketStream implements WebSocket.Stream {
                 (long) FEED_BYTES * pairs.length,
                 binary ? ItemCodec.SUBPROTOCOL : null,
                 socket -> new MarketStream(socket, pairs, withOrders, binary));
+    }
+
+    /** The ids of the pairs that a stream asks for. If there are none, the exchange is being answered with an error. */
+    static int[] pairsOf(Fields fields, Exchange exchange) {
+        Markets markets = exchange.markets();
+        List<String> names = List.of(fields.text(Field.PAIRS).split(",", -1));
+        for (String name : names) {
+            if (UnlistedPair.isCode(markets.pairOrCode(name))) {
+                exchange.ask(0, () -> exchange.connection.shift.failUnlisted(name, markets), _ -> {});
+                return new int[0];
+            }
+        }
+        int[] pairs = names.stream().mapToInt(markets::pairOrCode).distinct().toArray();
+        if (pairs.length > Limits.MARKET_PAIRS) {
+            throw HttpError.malformed("a stream takes at most " + Limits.MARKET_PAIRS + " pairs");
+        }
+        return pairs;
     }
 
     @Override

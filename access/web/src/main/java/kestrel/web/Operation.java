@@ -1,6 +1,7 @@
 package kestrel.web;
 
 import static kestrel.web.Field.ACCOUNT;
+import static kestrel.web.Field.AFTER;
 import static kestrel.web.Field.AMOUNT;
 import static kestrel.web.Field.ASKS;
 import static kestrel.web.Field.ASSET;
@@ -9,7 +10,9 @@ import static kestrel.web.Field.CLIENT_ORDER_ID;
 import static kestrel.web.Field.CURSOR;
 import static kestrel.web.Field.EXPIRES_AT;
 import static kestrel.web.Field.FIRST_SENT;
+import static kestrel.web.Field.FROM;
 import static kestrel.web.Field.GENERATION;
+import static kestrel.web.Field.INTERVAL;
 import static kestrel.web.Field.LABEL;
 import static kestrel.web.Field.LIMIT;
 import static kestrel.web.Field.MAX_SPEND;
@@ -27,6 +30,7 @@ import static kestrel.web.Field.TARGET_CLIENT_ORDER_ID;
 import static kestrel.web.Field.TIF;
 import static kestrel.web.Field.TIMEOUT_MS;
 import static kestrel.web.Field.TIMER;
+import static kestrel.web.Field.TO;
 import static kestrel.web.Field.TYPE;
 import static kestrel.web.Field.VALID_UNTIL;
 import static kestrel.web.Field.VALUE;
@@ -94,7 +98,9 @@ enum Operation {
     LISTING("GET", "/v1/listing", mask(), mask()),
     KEY("GET", "/v1/key", mask(), mask()),
     DEPTH("GET", "/v1/depth", mask(PAIR), mask(LIMIT)),
-    TRADES("GET", "/v1/trades", mask(PAIR), mask()),
+    TRADES("GET", "/v1/trades", mask(PAIR), mask(AFTER, LIMIT)),
+    CANDLES("GET", "/v1/candles", mask(PAIR, INTERVAL), mask(FROM, TO, LIMIT)),
+    TICKERS("GET", "/v1/tickers", mask(), mask(PAIR)),
     CANCEL_ON_DISCONNECT("", "", mask(ACCOUNT, TIMEOUT_MS), mask(TIMER)),
     SYNC("", "", mask(), mask());
 
@@ -126,7 +132,7 @@ enum Operation {
     /** Funds then checks the key. The others rest on the gateway's copy of it. */
     boolean isAnsweredByFunds() {
         return switch (this) {
-            case HISTORY, LEDGER, ORDER_FEED, LISTING, KEY, DEPTH, TRADES -> false;
+            case HISTORY, LEDGER, ORDER_FEED, LISTING, KEY, DEPTH, TRADES, CANDLES, TICKERS -> false;
             default -> true;
         };
     }

@@ -27,7 +27,7 @@ record Prices(MarketData data) {
         return data.depth(pair, levels).thenApply(depth -> (markets, out) -> writeDepth(depth, markets, out));
     }
 
-    /** Takes all of a pair's listings, oldest first, since each trade has the terms of its own. */
+    /** Those that this gateway has seen, for as long as settlement may run 0.6.0, which has no market history. Takes all of a pair's listings, oldest first, since each trade has the terms of its own. */
     CompletableFuture<Calls.Body> trades(List<Pair> listings) {
         List<CompletableFuture<List<Print>>> parts =
                 listings.stream().map(pair -> data.trades(pair.id())).toList();
@@ -148,7 +148,7 @@ record Prices(MarketData data) {
         out.endArray();
     }
 
-    private static void writeTrade(int pair, Print trade, Markets markets, Json out) {
+    static void writeTrade(int pair, Print trade, Markets markets, Json out) {
         out.object().number("trade_seq", trade.tradeSeq()).number("time_us", trade.timeMicros());
         out.number("history", markets.listing().historyAt(trade.timeMicros()));
         Reports.writeTerms(pair, trade.price(), trade.quantity(), markets, out);

@@ -52,6 +52,7 @@ final class ThreadContext {
     final List<Route> routes;
     final Prices prices;
     final LedgerPages ledger;
+    final MarketPolls marketPolls;
     /** Room for one message while it is being handled. */
     final byte[] scratch = new byte[Limits.BODY_BYTES];
 
@@ -68,13 +69,20 @@ final class ThreadContext {
     private final CharBuffer decoded = CharBuffer.allocate(Limits.BODY_BYTES);
     private long checkedNanos;
 
-    ThreadContext(ApiLoop loop, List<Route> routes, Prices prices, LedgerPages ledger, ScheduledExecutorService timer) {
+    ThreadContext(
+            ApiLoop loop,
+            List<Route> routes,
+            Prices prices,
+            LedgerPages ledger,
+            MarketPolls marketPolls,
+            ScheduledExecutorService timer) {
         this.loop = loop;
         this.timer = timer;
         memory = loop.apis().memory();
         this.routes = routes;
         this.prices = prices;
         this.ledger = ledger;
+        this.marketPolls = marketPolls;
         checkedNanos = nanos();
         // Posted, since a timer that throws is dropped in silence.
         var _ = timer.scheduleWithFixedDelay(

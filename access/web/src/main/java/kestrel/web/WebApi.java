@@ -16,12 +16,14 @@ public final class WebApi implements ApiServer {
     private final Prices prices;
     private final ConnectionShares shares = new ConnectionShares(MAX_CONNECTIONS);
     private final LedgerPages ledger;
+    private final MarketPolls marketPolls;
     private final Map<ApiLoop, ThreadContext> shifts = new ConcurrentHashMap<>();
 
     /** {@code more} are served beside the trading API, which has {@code /openapi.json} and {@code /v1/}. */
     public WebApi(ApiServers apis, LedgerSource source, List<Route> more) {
         prices = new Prices(apis.marketData());
         ledger = new LedgerPages(apis.site().spec().secret(), source);
+        marketPolls = new MarketPolls(ledger);
         routes = Stream.concat(Api.routes().stream(), more.stream()).toList();
     }
 
@@ -32,8 +34,8 @@ public final class WebApi implements ApiServer {
 
     @Override
     public void accept(Channel channel, ApiLoop loop) {
-        ThreadContext shift =
-                shifts.computeIfAbsent(loop, _ -> new ThreadContext(loop, routes, prices, ledger, channel.eventLoop()));
+        ThreadContext shift = shifts.computeIfAbsent(
+                loop, _ -> new ThreadContext(loop, routes, prices, ledger, marketPolls, channel.eventLoop()));
         new HttpConnection(shift, shares, channel).start();
     }
 }

@@ -5,6 +5,8 @@ import java.util.Optional;
 import java.util.function.Supplier;
 import kestrel.audit.History;
 import kestrel.cluster.CommandException;
+import kestrel.history.MarketPage;
+import kestrel.history.MarketQuery;
 import kestrel.history.Page;
 import kestrel.history.Search;
 import kestrel.pipeline.spec.ClusterSpec;
@@ -39,6 +41,11 @@ final class GatewayLedger implements LedgerSource {
                         .map(GatewayLedger::accountsOf)
                         .orElse(Accounts.none()))
                 .shardPages(searches));
+    }
+
+    @Override
+    public Optional<MarketPage> marketPage(MarketQuery query) {
+        return attempt(() -> history().marketPage(query));
     }
 
     private static Accounts accountsOf(Search search) {

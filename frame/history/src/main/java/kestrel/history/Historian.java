@@ -71,6 +71,8 @@ public final class Historian implements Agent {
     private final Host host;
     private final Archive archive;
     private final LedgerIndex index;
+    private final MarketIndex marketIndex;
+    private final MarketHistorian market;
     private final Checkpoints checkpoints;
     private final Folder indexFolder;
     private final OrderIndexer orderIndexer;
@@ -92,6 +94,9 @@ public final class Historian implements Agent {
         this.host = host;
         this.archive = archive;
         index = new LedgerIndex(indexFolder, host.mesh().self(), host.tuning().get(Setting.SEGMENT_BYTES));
+        marketIndex = new MarketIndex(indexFolder, host.mesh().self(), index);
+        market = new MarketHistorian(
+                host, archive, marketIndex, new LogFiles().telling(failedReads.of(ServiceNames.SETTLEMENT)));
         checkpoints =
                 new Checkpoints(host, new Folder(indexFolder.disk(), Checkpoints.FOLDER, indexFolder.clusterId()));
         lookUp = new StretchReader(indexFolder);
@@ -134,8 +139,9 @@ public final class Historian implements Agent {
             running.clear();
             waiting.clear();
         }
+        long marketNanos = market.step(nowNanos);
         if (waiting.isEmpty()) {
-            return IDLE;
+            return marketNanos;
         }
         waiting.removeIf(asked -> start(asked, nowNanos));
         return nowNanos + POLL_NANOS;
@@ -152,7 +158,10 @@ public final class Historian implements Agent {
         if (!gaps.isEmpty() && !source.store().confirmsLack(gaps)) {
             index.retryGaps();
         }
-        if (!index.hasWork(log.stored())) {
+        if (!marketIndex.gaps().isEmpty() && !source.store().confirmsLack(marketIndex.gaps())) {
+            marketIndex.retryGaps();
+        }
+        if (!index.hasWork(log.stored()) && !marketIndex.hasWork()) {
             return;
         }
         if (indexer == null) {
@@ -160,9 +169,10 @@ public final class Historian implements Agent {
         }
         long stored = log.stored();
         indexAt = IDLE;
-        long stuckAt = index.stuckAt();
+        boolean isOfMarket = !index.hasWork(stored);
+        long stuckAt = isOfMarket ? marketIndex.stuckAt() : index.stuckAt();
         boolean isLost = stuckAt != LedgerIndex.NOWHERE && source.store().confirmsLack(List.of(stuckAt));
-        indexer.submit(() -> indexOnce(log.segments(), stored, isLost), failure -> {
+        indexer.submit(() -> indexOnce(log.segments(), stored, isOfMarket, isLost), failure -> {
             indexAt = failure.isEmpty() ? 0 : host.platform().nanos() + INDEX_CHECK_NANOS;
             if (!failing && !failure.isEmpty()) {
                 host.platform().note("cannot index the ledger, so searches will be slow until that works: " + failure);
@@ -171,9 +181,14 @@ public final class Historian implements Agent {
         });
     }
 
-    private String indexOnce(Segments segments, long stored, boolean isLost) {
+    private String indexOnce(Segments segments, long stored, boolean isOfMarket, boolean isLost) {
         try {
-            index.work(indexed.open(segments, archive::segments, stored), isLost);
+            LogFiles ledger = indexed.open(segments, archive::segments, stored);
+            if (isOfMarket) {
+                marketIndex.work(ledger, isLost);
+            } else {
+                index.work(ledger, isLost);
+            }
             return "";
         } catch (LogFiles.Unreadable | UncheckedIOException | MalformedException e) {
             return String.valueOf(e.getMessage());

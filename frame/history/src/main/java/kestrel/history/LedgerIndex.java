@@ -22,7 +22,6 @@ final class LedgerIndex {
     private final NavigableSet<Long> gaps = new ConcurrentSkipListSet<>();
     private @Nullable StretchWriter writer;
     private volatile long stuckAt = NOWHERE;
-    /** The end of the last gap that was passed over. */
     private volatile long resumedAt;
 
     /** A stretch is two of the ledger's segments long, as far as a row's offset reaches. */
@@ -42,6 +41,16 @@ final class LedgerIndex {
     long end() {
         Stretch last = before(Long.MAX_VALUE);
         return Math.max(resumedAt, last == null ? 0 : last.to().position());
+    }
+
+    /** The end of the last gap that was passed over, or zero. */
+    long unbrokenFrom() {
+        return resumedAt;
+    }
+
+    /** Those that start at a position or later. */
+    List<Stretch> from(long position) {
+        return List.copyOf(stretches.tailMap(position).values());
     }
 
     /** The last that starts before a position. */

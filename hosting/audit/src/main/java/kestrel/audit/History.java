@@ -2,16 +2,21 @@ package kestrel.audit;
 
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import kestrel.cluster.CommandException;
 import kestrel.history.Historian;
+import kestrel.history.MarketPage;
+import kestrel.history.MarketQuery;
 import kestrel.history.Page;
 import kestrel.history.Search;
 import kestrel.pipeline.health.Inspector;
@@ -39,6 +44,12 @@ public final class History implements AutoCloseable {
 
     /** So that the feed of orders fails before its caller gives up. */
     private static final Duration FEED_PATIENCE = Duration.ofSeconds(5);
+
+    /** Market history does without funds after this, and is then as new as the ledger happens to be. */
+    private static final long MARKET_STAMP_MILLIS = 200;
+
+    /** Longer than a twin waits for its ledger. */
+    private static final long MARKET_ANSWER_MILLIS = 2000;
 
     /** What a twin said: a page, or why it has none. */
     private record Said(@Nullable Page page, String problem, long watermark) {
@@ -92,6 +103,54 @@ public final class History implements AutoCloseable {
         return confirmed(
                 page(wiring.service(ledger), wiring.twins(ledger), 0, search, ProgressTimeout.RECOVERY),
                 wiring.venue());
+    }
+
+    /**
+     * It has all that had been told before the call if settlement keeps up, and otherwise what the ledger holds. It shows no transfer, and
+     * so waits for no standby or witness. Only under the rules of 0.7.0.
+     */
+    public MarketPage marketPage(MarketQuery query) {
+        for (ProgressTimeout patience = new ProgressTimeout(FEED_PATIENCE); ; ) {
+            long stamp = loop.await(loop.call(() -> ToldStamp.ofResults(inspector, MARKET_STAMP_MILLIS)));
+            Optional<MarketPage> page = loop.await(loop.call(() -> askMarket(query, stamp)));
+            if (page.isPresent()) {
+                return page.get();
+            }
+            if (!patience.waitMore("")) {
+                throw new CommandException("no twin of settlement can read the market's history");
+            }
+        }
+    }
+
+    /** Asks every twin at once, so that one which has stalled costs nothing. It takes the first page that has the stamp, or else the newest. */
+    private CompletableFuture<Optional<MarketPage>> askMarket(MarketQuery query, long stamp) {
+        Venue venue = inspector.venue();
+        if (venue == null) {
+            return CompletableFuture.completedFuture(Optional.empty());
+        }
+        if (stamp > 0) {
+            inspector.demand(stamp);
+        }
+        List<String> twins = venue.placement().settlement();
+        List<Optional<MarketPage>> said = new CopyOnWriteArrayList<>();
+        CompletableFuture<Boolean> isDecided = new CompletableFuture<>();
+        for (String twin : twins) {
+            inspector.call(twin, MessageType.ASK_MARKET, query.message(stamp), answer -> {
+                MarketPage page = !isDecided.isDone()
+                                && answer != null
+                                && answer.code(Historian.Answer.values()) == Historian.Answer.FOUND
+                        ? MarketPage.read(answer)
+                        : null;
+                said.add(Optional.ofNullable(page));
+                if (said.size() == twins.size() || (page != null && stamp > 0 && page.asOfStamp() >= stamp)) {
+                    isDecided.complete(true);
+                }
+            });
+        }
+        return isDecided
+                .completeOnTimeout(true, MARKET_ANSWER_MILLIS, TimeUnit.MILLISECONDS)
+                .thenApply(_ ->
+                        said.stream().flatMap(Optional::stream).max(Comparator.comparingLong(MarketPage::asOfStamp)));
     }
 
     @Override

@@ -81,6 +81,13 @@ final class ToldStamp {
                 refusal.isEmpty() ? "a funds partition has fewer than two live members; see kestrel status" : refusal);
     }
 
+    /** At or after every trade and reversal that has been told, or zero if that is not known in time. On the loop's thread. */
+    static CompletableFuture<Long> ofResults(Inspector inspector, long waitMillis) {
+        return new ToldStamp()
+                .ask(inspector, partitions(inspector) > 1 ? ClusterSpec.ORDER : 0)
+                .completeOnTimeout(0L, waitMillis, TimeUnit.MILLISECONDS);
+    }
+
     /** A batch's results have its stamp in the order log, which may be later than its own. Any member that has applied it can tell. */
     private static long awaitOrdered(LoopThread loop, Inspector inspector, List<Long> batchStamps) {
         long latest = Collections.max(batchStamps);

@@ -124,15 +124,20 @@ class ConsoleTroubleTest {
             browser.enter("#pair", "BTC-USD");
             cluster.succeed("reverse", "--pair=BTC-USD", "--trade=" + last);
             browser.await("#market", "Traded Price Quantity reversed");
+            browser.await("#ticker", "in " + (last - 1) + " trades");
+            browser.await("#candles", "\\d");
 
             cluster.handle.processes().kill(List.of("funds-0", "funds-1"));
             browser.await("#verdict.bad", "Trading has stopped");
             browser.await("[data-process=funds-0]", "down");
+            browser.await("#changes", "funds has no leader");
+            browser.await("#rate-chart", "\\d");
             browser.open("about:blank");
             watch(cluster);
             browser.await("#verdict.bad", "Trading has stopped");
             browser.await("[data-process=funds-1]", "down");
             browser.await("[data-process=spare-0]", "live");
+            
             browser.photograph("no-funds");
 
             cluster.succeed("up");
@@ -174,19 +179,57 @@ class ConsoleTroubleTest {
     void theLongestAmountsAreWholeOnASmallScreen() throws IOException {
         try (TestCluster cluster = new TestCluster(dir)) {
             cluster.succeed("up");
-            Path file =
-                    Files.writeString(dir.resolve("large.csv"), "account,asset,amount\n1,USD,91234567890.12345678\n");
+            Path file = Files.writeString(
+                    dir.resolve("large.csv"), "account,asset,amount\n1,USD,91234567890.12345678\n2,BTC,1\n");
             cluster.succeed("deposit", "--batch=large", "--file=" + file);
+            Path orders = Files.writeString(dir.resolve("long.csv"), OrderFile.COLUMNS + """
+
+                    0,1,new,9223372036854775807,BTC-USD,buy,limit,gtc,1234567890.1,1.2345,
+                    0,2,new,1,BTC-USD,sell,limit,gtc,1234567890.1,0.1234,
+                    """);
+            cluster.succeed("send", "--file=" + orders);
             browser.resize(1280, 900);
             watch(cluster);
+            browser.enter("#pair", "BTC-USD");
             browser.enter("#account", "1");
-            browser.await("#holdings", "91,234,567,890.12345678");
+            browser.await("#holdings", "9223372036854775807");
+            browser.await("#market", "Traded .*1,234,567,890.1");
+            browser.await("#candles", "1,2\\d\\d,\\d{3},\\d{3}");
             browser.await("#assets", "91,234,567,890.12345678");
             browser.photograph("long-amounts");
 
             assertThat(browser.run("""
                     return [...document.querySelectorAll('#assets, #market, #holdings')]
                         .filter(panel => panel.scrollWidth > panel.clientWidth).map(panel => panel.id).join()""")).isEqualTo("");
+            assertThat(browser.run("""
+                    const lines = cell => {
+                      const range = document.createRange();
+                      range.selectNodeContents(cell);
+                      return new Set([...range.getClientRects()].map(box => Math.round(box.top))).size;
+                    };
+                    return [...document.querySelectorAll('td')].filter(cell => lines(cell) > 1).map(cell => cell.innerText).join()""")).isEqualTo("");
+        }
+    }
+
+    @Test
+    void noGatewayStaysSignedInBehindAnotherAndEachLinksToTheOtherInAnOutage() { try (TestCluster cluster = new TestCluster(dir, "--gateways=2")) { cluster.succeed("up"); watch(cluster); browser.await("#others", "^gateway-1$");
+            String first = String.valueOf(browser.run("return location.href"));
+            browser.open(browser.run("return document.querySelector('#others a').href") + "#key="
+                    + cluster.folder.operator().id() + ":"
+                    + cluster.folder.operator().secret());
+            browser.await("#served-by", "seen from gateway-1");
+            browser.run("document.getElementById('sign-out').click()");
+            browser.await("#sign-in", "Sign in");
+
+            browser.open(first);
+
+            browser.await("#sign-in", "Sign in");
+            assertThat(browser.run("return sessionStorage.length")).isEqualTo(0L);
+
+cluster.handle.processes().kill(List.of("funds-0", "funds-1", "funds-2"));
+browser.open("about:blank");
+browser.open(first);
+browser.await("#others", "^gateway-1$");
         }
     }
 
@@ -196,9 +239,11 @@ class ConsoleTroubleTest {
             cluster.succeed("up");
             watch(cluster);
             browser.await("#verdict.good", "All 9 processes are live");
-            String stopped = "state.standby = {attached: true, ready: false, lag_ms: 9000, witness_reached: true}";
+            String stopped =
+                    "state.standby = {attached: true, ready: false, why: 'it is silent', lag_ms: 9000, witness_reached: true}";
 
-            assertThat(verdictWith(stopped)).contains("the standby site is not ready, and transfers wait");
+            assertThat(verdictWith(stopped))
+                    .contains("the standby site is not ready, and transfers wait", "9,000 ms behind (it is silent)");
             assertThat(verdictWith(stopped + "; state.halted = true")).contains("halted", "standby site is not ready");
         }
     }

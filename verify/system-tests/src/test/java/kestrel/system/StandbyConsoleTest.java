@@ -33,6 +33,9 @@ class StandbyConsoleTest {
                 awaitState(standby, new Credential("operator", "mistyped"), "bad_key");
                 awaitState(standby, new Credential("nobody", "secret"), "bad_key");
                 awaitState(standby, live.folder.trader(), "forbidden");
+
+                standby.succeed("down");
+                awaitState(live, live.folder.operator(), "\"ready\":false,\"why\":\"it is silent\"");
             }
         }
     }

@@ -164,5 +164,7 @@ public enum MessageType {
     /** Asks a funds member up to which count of transfers the witness has its partition's withdrawals. */
     ASK_RECORDED_COUNT,
     /** Asks a funds member whether it can read the payout log at a cursor. */
-    TRY_WITNESS
+    TRY_WITNESS,
+    /** Asks a twin of settlement for trades, candles or tickers. Only under the rules of 0.7.0. */
+    ASK_MARKET
 }

@@ -81,6 +81,10 @@ class AccessTest {
         SYNC(Need.ANY_KEY, "", ""),
         DEPTH(Need.ANY_KEY, "GET /v1/depth", "pair=BTC-USD"),
         TRADES(Need.ANY_KEY, "GET /v1/trades", "pair=BTC-USD"),
+        CANDLES(Need.ANY_KEY, "GET /v1/candles", "pair=BTC-USD&interval=1m"),
+        TICKERS(Need.ANY_KEY, "GET /v1/tickers", ""),
+        TICKER_STREAM(Need.ANY_KEY, "GET /v1/tickers/stream", ""),
+        CANDLE_STREAM(Need.ANY_KEY, "GET /v1/candles/stream", "pairs=BTC-USD&interval=1m"),
         MARKET(Need.ANY_KEY, "GET /v1/market", "pairs=BTC-USD"),
         TRANSFER(Need.TRANSFER, "", ""),
         OPERATE(Need.OPERATE, "", "");
@@ -96,7 +100,11 @@ class AccessTest {
         }
 
         boolean opensSocket() {
-            return this == STREAM || this == MARKET || this == POST_TRADE;
+            return this == STREAM
+                    || this == MARKET
+                    || this == TICKER_STREAM
+                    || this == CANDLE_STREAM
+                    || this == POST_TRADE;
         }
     }
 
@@ -383,6 +391,10 @@ class AccessTest {
                             Op.ORDER_FEED,
                             Op.POST_TRADE,
                             Op.DEPTH,
+                            Op.CANDLES,
+                            Op.TICKERS,
+                            Op.TICKER_STREAM,
+                            Op.CANDLE_STREAM,
                             Op.TRADES,
                             Op.MARKET)
                     .contains(op);

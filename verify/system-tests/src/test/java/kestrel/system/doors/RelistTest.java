@@ -65,6 +65,8 @@ class RelistTest extends OperatorStory {
                 .contains("\"10.01\"", "\"10.5\"");
         assertThat(succeed("pair list")).containsOnlyOnce(pair + ",").contains(pair + ",BTC,USD,0.5,0.1,");
 
+        TestVenue.await(
+                () -> web.get("/v1/trades?pair=" + pair).body().path("trades").size() == 2);
         Jsons.assertAll(
                 web.get("/v1/trades?pair=" + pair).body().path("trades"), "{'price':'10.01'}", "{'price':'10.5'}");
         succeed("reverse --trade 1 --pair " + pair);

@@ -9,4 +9,4 @@
 **Fix.** The description is completed by code: every integer is `int64`, the kinds of access come from their enum, and a stream's command has every operation's fields.
 `Time`, which was a number or a string, is `Micros` in answers and `Moment` in requests.
 
-**Test.** `Schemas`, which checks the answers in the doors' tests, requires the width of every integer. No test yet reads answers through a generated client.
+**Test.** `Schemas`, which checks the answers in the doors' tests, requires the width of every integer. `GeneratedClientTest` has OpenAPI Generator make a Java client, makes every call with it, and requires that it loses no field or digit of a real answer.

@@ -11,6 +11,7 @@
   <description>Tests of whole clusters of real processes.</description>
   <properties>
     <jar.skipIfEmpty>true</jar.skipIfEmpty>
+    <generator.version>7.27.0</generator.version>
   </properties>
   <dependencies>
     <dependency>
@@ -44,7 +45,34 @@
       <version>2.3.1</version>
       <scope>test</scope>
     </dependency>
+    <dependency>
+      <groupId>org.openapitools</groupId>
+      <artifactId>openapi-generator-cli</artifactId>
+      <version>${generator.version}</version>
+      <!-- A program that a test runs. It bundles libraries that would clash with ours, so it is left off the tests' class path. -->
+      <scope>test</scope>
+      <exclusions>
+        <exclusion>
+          <groupId>*</groupId>
+          <artifactId>*</artifactId>
+        </exclusion>
+      </exclusions>
+    </dependency>
   </dependencies>
+
+  <build>
+    <plugins>
+      <plugin>
+        <artifactId>maven-surefire-plugin</artifactId>
+        <configuration>
+          <classpathDependencyExcludes>org.openapitools:openapi-generator-cli</classpathDependencyExcludes>
+          <systemPropertyVariables>
+            <openapi.generator>${settings.localRepository}/org/openapitools/openapi-generator-cli/${generator.version}/openapi-generator-cli-${generator.version}.jar</openapi.generator>
+          </systemPropertyVariables>
+        </configuration>
+      </plugin>
+    </plugins>
+  </build>
   <profiles>
     <profile>
       <!-- A cluster takes long to start on few cores, so a test here is left to the whole suite unless it is named. -->

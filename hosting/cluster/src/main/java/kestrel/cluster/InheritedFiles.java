@@ -34,7 +34,7 @@ import kestrel.platform.DiskFile;
  * new venue must outlive it. Calls block, and may come from any thread.
  */
 public final class InheritedFiles {
-    private static final Pattern NUMBERED = Pattern.compile("00[0-9]{18}\\.(segment|snapshot|index)");
+    private static final Pattern NUMBERED = Pattern.compile("00[0-9]{18}\\.(segment|snapshot|index|market[0-9])");
     private static final int DIGITS = 20;
     private static final int READ_BYTES = 1 << 20;
 

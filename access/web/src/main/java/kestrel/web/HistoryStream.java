@@ -62,7 +62,7 @@ final class HistoryStream<T> implements WebSocket.Stream {
 
     static void openCandles(Exchange exchange) {
         Fields fields = exchange.query();
-        fields.check(Field.mask(Field.PAIRS, Field.INTERVAL), 0);
+        fields.check(Field.PAIRS.bit(), Field.INTERVAL.bit());
         open(exchange, new Candles(Interval.of(fields)));
     }
 

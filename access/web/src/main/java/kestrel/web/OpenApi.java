@@ -74,7 +74,7 @@ final class OpenApi {
         describe("stream", "GET", TradingStream.PATH, 0, TradingStream.PARAMETERS);
         describe("market", "GET", MarketStream.PATH, Field.PAIRS.bit(), Field.WITH_ORDERS.bit());
         describe("ticker_stream", "GET", HistoryStream.TICKERS_PATH, 0, Field.PAIRS.bit());
-        describe("candle_stream", "GET", HistoryStream.CANDLES_PATH, Field.mask(Field.PAIRS, Field.INTERVAL), 0);
+        describe("candle_stream", "GET", HistoryStream.CANDLES_PATH, Field.PAIRS.bit(), Field.INTERVAL.bit());
         describe("post_trade", "GET", PostTradeStream.PATH, 0, PostTradeStream.PARAMETERS);
         widenIntegers();
     }

@@ -99,7 +99,7 @@ enum Operation {
     KEY("GET", "/v1/key", mask(), mask()),
     DEPTH("GET", "/v1/depth", mask(PAIR), mask(LIMIT)),
     TRADES("GET", "/v1/trades", mask(PAIR), mask(AFTER, LIMIT)),
-    CANDLES("GET", "/v1/candles", mask(PAIR, INTERVAL), mask(FROM, TO, LIMIT)),
+    CANDLES("GET", "/v1/candles", mask(PAIR), mask(INTERVAL, FROM, TO, LIMIT)),
     TICKERS("GET", "/v1/tickers", mask(), mask(PAIR)),
     CANCEL_ON_DISCONNECT("", "", mask(ACCOUNT, TIMEOUT_MS), mask(TIMER)),
     SYNC("", "", mask(), mask());

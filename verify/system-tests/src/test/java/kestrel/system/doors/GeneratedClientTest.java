@@ -23,7 +23,7 @@ class GeneratedClientTest {
     private static final long ACCOUNT = 1;
     private static final long OTHER = 2;
     private static final JsonNode QUERY =
-            Jsons.parse(Jsons.quote("{'account':1,'client_order_id':1,'pair':'BTC-USD','interval':'1d'}"));
+            Jsons.parse(Jsons.quote("{'account':1,'client_order_id':1,'pair':'BTC-USD'}"));
 
     /** What moves between two readings of one thing. */
     private static final List<String> PASSING = List.of("as_of", "from_us", "cursor", "time_us");

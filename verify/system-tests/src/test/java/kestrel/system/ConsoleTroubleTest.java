@@ -137,7 +137,7 @@ class ConsoleTroubleTest {
             browser.await("#verdict.bad", "Trading has stopped");
             browser.await("[data-process=funds-1]", "down");
             browser.await("[data-process=spare-0]", "live");
-            
+
             browser.photograph("no-funds");
 
             cluster.succeed("up");
@@ -212,7 +212,11 @@ class ConsoleTroubleTest {
     }
 
     @Test
-    void noGatewayStaysSignedInBehindAnotherAndEachLinksToTheOtherInAnOutage() { try (TestCluster cluster = new TestCluster(dir, "--gateways=2")) { cluster.succeed("up"); watch(cluster); browser.await("#others", "^gateway-1$");
+    void noGatewayStaysSignedInBehindAnotherAndEachLinksToTheOtherInAnOutage() {
+        try (TestCluster cluster = new TestCluster(dir, "--gateways=2")) {
+            cluster.succeed("up");
+            watch(cluster);
+            browser.await("#others", "^gateway-1$");
             String first = String.valueOf(browser.run("return location.href"));
             browser.open(browser.run("return document.querySelector('#others a').href") + "#key="
                     + cluster.folder.operator().id() + ":"
@@ -226,10 +230,10 @@ class ConsoleTroubleTest {
             browser.await("#sign-in", "Sign in");
             assertThat(browser.run("return sessionStorage.length")).isEqualTo(0L);
 
-cluster.handle.processes().kill(List.of("funds-0", "funds-1", "funds-2"));
-browser.open("about:blank");
-browser.open(first);
-browser.await("#others", "^gateway-1$");
+            cluster.handle.processes().kill(List.of("funds-0", "funds-1", "funds-2"));
+            browser.open("about:blank");
+            browser.open(first);
+            browser.await("#others", "^gateway-1$");
         }
     }
 

@@ -209,7 +209,9 @@ class BrokerTest {
     @Test
     void badQuestionsAreRefused() {
         String candles = "/v1/candles?pair=" + pair.name();
-        for (String path : List.of("/v1/candles", candles + "&interval=2m",
+        for (String path : List.of(
+                "/v1/candles",
+                candles + "&interval=2m",
                 candles + "&interval=1m&from=9&to=8",
                 candles + "&interval=1m&limit=1001",
                 "/v1/trades?after=-1&pair=" + pair.name())) {

@@ -15,7 +15,6 @@ import kestrel.pipeline.mesh.Link;
 import kestrel.pipeline.mesh.MessageType;
 import kestrel.pipeline.spec.ClusterSpec;
 import kestrel.pipeline.spec.Wiring;
-import kestrel.platform.Agent;
 import kestrel.protocol.Encoder;
 import kestrel.protocol.Venue;
 import kestrel.replication.consensus.ReplicatedLog;
@@ -65,7 +64,7 @@ public final class OrderReplica extends Replica<Orderer> {
 
     @Override
     long workAsLeader(Orderer orderer, long nowNanos) {
-        return Agent.IDLE;
+        return orderer.sendReceipts(nowNanos);
     }
 
     @Override

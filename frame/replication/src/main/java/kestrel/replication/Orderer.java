@@ -14,6 +14,7 @@ import kestrel.pipeline.mesh.MessageType;
 import kestrel.pipeline.spec.ServiceNames;
 import kestrel.pipeline.spec.Wiring;
 import kestrel.pipeline.stream.Upstream;
+import kestrel.platform.Agent;
 import kestrel.protocol.Decoder;
 import kestrel.protocol.Encoder;
 import kestrel.protocol.SliceReader;
@@ -37,6 +38,9 @@ final class Orderer implements LogAuthor {
     private static final int STRANDED_PER_ENTRY = 4096;
     /** No more of a pause of this process counts as a partition's silence. */
     private static final long LONGEST_TURN_NANOS = 4 * MaintenanceSchedule.TICK_NANOS;
+
+    /** Reads wait as long for the shards to hear of this log's progress, so receipts that came more often would gain them little. */
+    private static final long RECEIPT_GAP_NANOS = 1_000_000;
 
     /** A new leader waits this long for the next of the batches that a partition committed while nobody led. */
     private static final long BACKLOG_PATIENCE_NANOS = 100_000_000;
@@ -76,6 +80,10 @@ final class Orderer implements LogAuthor {
     private final BitSet relieved = new BitSet();
 
     private Mark committed = new Mark(0, OrderReceipt.NONE, List.of());
+    /** As of when the partitions were last told of their own batches. */
+    private OrderReceipt told = OrderReceipt.NONE;
+
+    private long receiptsAt;
     private Wiring wiring;
     /** The cursors as of a position of this log, which become the pins when that commits. */
     private List<Cursor> sample = List.of();
@@ -125,7 +133,9 @@ final class Orderer implements LogAuthor {
         if (log.log.end() != start) {
             mark();
         }
-        sendReceipts();
+        while (!uncommitted.isEmpty() && uncommitted.getFirst().end <= log.commit()) {
+            committed = uncommitted.removeFirst();
+        }
         return log.log.end() - start >= BYTES_PER_TURN;
     }
 
@@ -151,6 +161,29 @@ final class Orderer implements LogAuthor {
             sample = state.feedback.toList();
             sampleEnd = log.log.end();
         }
+    }
+
+    /**
+     * Tells each partition whose own batch has committed, since its reads and transfers wait for that. The others hear at the next
+     * tick. No result waits for a receipt, so this follows the turn's other sending. Returns when it is next due.
+     */
+    long sendReceipts(long nowNanos) {
+        OrderReceipt latest = committed.receipt;
+        if (latest.stamp() == told.stamp()) {
+            return Agent.IDLE;
+        }
+        if (nowNanos < receiptsAt) {
+            return receiptsAt;
+        }
+        for (int source = 0; source < latest.batchStamps().size(); source++) {
+            Asker asker = askers.get(source);
+            if (asker != null && !told.covers(latest.batchStamps().get(source))) {
+                sendReceipt(asker);
+            }
+        }
+        told = latest;
+        receiptsAt = nowNanos + RECEIPT_GAP_NANOS;
+        return Agent.IDLE;
     }
 
     void sendReceipt(Asker to) {
@@ -343,22 +376,5 @@ final class Orderer implements LogAuthor {
 
     private void mark() {
         uncommitted.add(new Mark(log.log.end(), machine.receipt(log.lastStamp()), state.feedback.toList()));
-    }
-
-    /** At once to a partition whose own batch has committed, since its reads and transfers wait for that. The others hear at the next tick. */
-    private void sendReceipts() {
-        OrderReceipt before = committed.receipt;
-        while (!uncommitted.isEmpty() && uncommitted.getFirst().end <= log.commit()) {
-            committed = uncommitted.removeFirst();
-        }
-        OrderReceipt now = committed.receipt;
-        for (int source = 0;
-                now.stamp() != before.stamp() && source < now.batchStamps().size();
-                source++) {
-            Asker asker = askers.get(source);
-            if (asker != null && !before.covers(now.batchStamps().get(source))) {
-                sendReceipt(asker);
-            }
-        }
     }
 }

@@ -73,7 +73,7 @@ public final class Consensus {
         this.beforeStepDown = beforeStepDown;
         this.couldServe = couldServe;
         this.venueMicros = venueMicros;
-        election = new Election(group, couldServe, this::leaveTerm);
+        election = new Election(group, couldServe, this::onStanding);
         stopNotices = new StopNotices(group);
         recovery = Recovery.afterStart(group, store);
         tenures = group.tenures();
@@ -451,6 +451,15 @@ public final class Consensus {
             leaveTerm();
             group.record(term, Group.NOBODY);
         }
+    }
+
+    private void onStanding() {
+        long now = group.host.platform().nanos();
+        if (follower != null && group.leaderWatch.seconds(follower.member, now)) {
+            group.note("stands for election, since " + follower.link.peer() + " has been silent for "
+                    + (now - follower.heardAt()) / 1_000_000 + " ms");
+        }
+        leaveTerm();
     }
 
     private void leaveTerm() {

@@ -17,8 +17,8 @@ A vote needs two round trips and one sync. So the floor is about 12 ms there, an
 | Choice | Why |
 |---|---|
 | The least threshold is 30 ms | 20 would do on the idle host, but the healthy virtual machines passed 16 ms every 25 s, and reached 21 |
-| A silence is remembered for 15 to 30 s, but holds the threshold at no more than the old timeout | Noise that comes every 10 s stays covered, and one hiccup never makes the next failover slower than in 0.6.0 |
-| For 2 to 4 s it may hold it at up to four times that | This replaces the doubling after false alarms, and needs no false alarm first |
+| A silence holds the threshold up for 2 to 4 s, at up to four times the old timeout | This replaces the doubling after false alarms, and needs no false alarm first |
+| After a false alarm, silences are remembered for 15 to 30 s, but hold it at no more than the old timeout | Noise that comes every 10 s then costs one election, and a hiccup never makes a later failover slower than in 0.6.0 |
 | Silences over a second teach nothing | Otherwise each real fault would slow the detection of the next |
 | The observer looks four times in a threshold, and a late look counts only up to when it was due | It needs no help from the platform, so clients and streams can use it. An observer that is always late still suspects at its third look |
 | A new leader has the old timeout at first | Its silences as a follower say nothing of it under the load, with cold code |
@@ -29,6 +29,9 @@ A vote needs two round trips and one sync. So the floor is about 12 ms there, an
 | A phi accrual detector | Under load appends come every 0.1 ms, and stalls are rare and long. A distribution fitted to the former says nothing of the latter |
 | The kernel's echo | It tells a lost machine from a paused process, but both are now replaced after 30 ms, and a noisy virtual machine stalls with its kernel |
 | Heartbeats from another thread | A leader whose loop is stuck would keep the lead |
+
+**Tried first:** the long memory for every silence. A run's first pause then cost 116 to 129 ms, and later ones 43 to 65. Funding the accounts had caused some 40 silences of 14 to 34 ms,
+none of which raised an alarm, and 13 s later the threshold was still 75 ms (`5dc527dd`).
 
 **Wrong guess:** that a leader which was only late shows that by its next append. It reads of the later term first, and never sends one. So the doubling in 0.6.0 cannot have seen a paused leader's false alarm.
 `SilentLeaderTest` showed one election after another. Any frame from the deposed member now ends its silence.

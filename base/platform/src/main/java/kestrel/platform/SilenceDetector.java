@@ -11,11 +11,11 @@ public final class SilenceDetector {
     /** A longer silence was a fault, and says nothing of the peer's usual noise. */
     static final long FAULT_NANOS = 1_000_000_000;
 
-    /** A silence holds the threshold up for once or twice this long, but at no more than the usual timeout. */
-    static final long LONG_MEMORY_NANOS = 15_000_000_000L;
-
-    /** For once or twice this long it may hold it higher, since on a crowded host each false alarm only adds work. */
+    /** A silence holds the threshold up for once or twice this long, so a busy spell is soon forgotten. */
     static final long SHORT_MEMORY_NANOS = 2_000_000_000;
+
+    /** After a false alarm, and while such noise keeps coming, it does so for this long, but at no more than the usual timeout. */
+    static final long LONG_MEMORY_NANOS = 15_000_000_000L;
 
     private static final int MOST_TIMES_USUAL = 4;
     private static final int MARGIN_TIMES = 2;
@@ -68,10 +68,12 @@ public final class SilenceDetector {
 
     /** Ends the silence, and learns from it. The peer then owes nothing until the next {@link #expect}. */
     public void onHeard(long nowNanos) {
-        if (isOwed && nowNanos - owedSince < Math.max(FAULT_NANOS, usualNanos)) {
+        if (isOwed && !isFault(nowNanos)) {
             count(nowNanos);
-            longMemory.add(silentNanos, nowNanos);
             shortMemory.add(silentNanos, nowNanos);
+            if (isSuspect || (MARGIN_TIMES * silentNanos > leastNanos && longMemory.get(nowNanos) > 0)) {
+                longMemory.add(silentNanos, nowNanos);
+            }
         }
         forget();
     }
@@ -85,12 +87,13 @@ public final class SilenceDetector {
 
     /** Gives the peer the usual timeout for some seconds, as when it has taken on work that it has not been seen at. */
     public void allowForNoise(long nowNanos) {
-        allowFor(usualNanos, nowNanos);
+        shortMemory.add(usualNanos / MARGIN_TIMES, nowNanos);
     }
 
-    /** The same for any threshold. */
-    public void allowFor(long nanos, long nowNanos) {
+    /** Takes a false alarm about another peer, which may share this one's noise. It gets this threshold for some seconds. */
+    public void shareFalseAlarm(long nanos, long nowNanos) {
         shortMemory.add(nanos / MARGIN_TIMES, nowNanos);
+        longMemory.add(leastNanos / MARGIN_TIMES, nowNanos);
     }
 
     /** Once true, it stays so until the silence ends. */
@@ -106,6 +109,11 @@ public final class SilenceDetector {
     /** The same for a share of the threshold, for an observer that only seconds another's suspicion. */
     public boolean isSilentFor(double share, long nowNanos) {
         return isSuspect(nowNanos) || (isOwed && silentNanos >= share * thresholdNanos);
+    }
+
+    /** Whether the silence under way has lasted too long to pass for noise. */
+    public boolean isFault(long nowNanos) {
+        return isOwed && nowNanos - owedSince >= Math.max(FAULT_NANOS, usualNanos);
     }
 
     /** When {@link #isSuspect} must next be called, or {@link Agent#IDLE}. */

@@ -23,14 +23,39 @@ class SilenceDetectorTest {
     }
 
     @Test
-    void aSilenceThatEndedRaisesTheThresholdUntilItIsForgotten() {
+    void aSilenceThatEndedRaisesTheThresholdForSomeSeconds() {
         beatFor(2 * SilenceDetector.SHORT_MEMORY_NANOS);
         fallSilentFor(25 * MILLI);
 
-        beatFor(SilenceDetector.LONG_MEMORY_NANOS - MILLI);
+        beatFor(SilenceDetector.SHORT_MEMORY_NANOS - MILLI);
         assertThat(timeToSuspicion()).isEqualTo(50 * MILLI);
-        beatFor(SilenceDetector.LONG_MEMORY_NANOS + MILLI);
+        beatFor(SilenceDetector.SHORT_MEMORY_NANOS + MILLI);
         assertThat(timeToSuspicion()).isEqualTo(LEAST);
+    }
+
+    @Test
+    void noiseThatHasCausedAFalseAlarmIsRememberedForAsLongAsItKeepsComing() {
+        beatFor(2 * SilenceDetector.SHORT_MEMORY_NANOS);
+        for (int left = 8; left > 0; left--) {
+            fallSilentFor(36 * MILLI);
+            beatFor(10_000 * MILLI);
+            assertThat(timeToSuspicion()).isEqualTo(72 * MILLI);
+        }
+
+        beatFor(2 * SilenceDetector.LONG_MEMORY_NANOS);
+
+        assertThat(timeToSuspicion()).isEqualTo(LEAST);
+    }
+
+    @Test
+    void soIsItAfterAnotherPeersFalseAlarm() {
+        beatFor(2 * SilenceDetector.SHORT_MEMORY_NANOS);
+        detector.shareFalseAlarm(72 * MILLI, now);
+        fallSilentFor(36 * MILLI);
+
+        beatFor(10_000 * MILLI);
+
+        assertThat(timeToSuspicion()).isEqualTo(72 * MILLI);
     }
 
     @Test

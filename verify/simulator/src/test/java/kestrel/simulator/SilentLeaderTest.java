@@ -39,7 +39,7 @@ class SilentLeaderTest {
     }
 
     @Test
-    void aLeaderWhoseSilencesGrowKeepsTheLeadAndIsStillReplacedWithinTheTimeout() {
+    void aLeaderWhoseSilencesGrowKeepsTheLeadAndSoonCountsAsSteadyAgain() {
         Floor floor = settled();
         Machine leader = floor.leader();
         long elections = floor.elections();
@@ -52,7 +52,7 @@ class SilentLeaderTest {
 
         leader.host.pause(FAULT);
 
-        floor.within(Duration.ofMillis(125), () -> isSucceeded(floor, leader));
+        floor.within(QUICKLY, () -> isSucceeded(floor, leader));
     }
 
     @ParameterizedTest

@@ -113,13 +113,13 @@ final class LeaderWatch {
     }
 
     private void onHeard(Watched sender, long nowNanos) {
-        boolean wasSuspect = sender.detector.isSuspect(nowNanos);
+        boolean wasFalseAlarm = sender.detector.isSuspect(nowNanos) && !sender.detector.isFault(nowNanos);
         sender.detector.onHeard(nowNanos);
-        if (wasSuspect) {
+        if (wasFalseAlarm) {
             // On a crowded host the next leader will be as late.
             long sharedNanos = Math.min(sender.detector.thresholdNanos(nowNanos), 2 * timeoutNanos);
             for (Watched one : watched) {
-                one.detector.allowFor(sharedNanos, nowNanos);
+                one.detector.shareFalseAlarm(sharedNanos, nowNanos);
             }
         }
     }

@@ -32,6 +32,7 @@ final class Drill implements Agent {
     private final Inspector inspector;
     private final MixedDay day;
     private final RareTraffic upheavals;
+    private final @Nullable ResumingClients resuming;
     private final Message message = new Message();
     private final CompletableFuture<?> funded;
     private final long lastOwnAccount;
@@ -52,6 +53,7 @@ final class Drill implements Agent {
             clients.add(group.add(options, this::onReport));
         }
         upheavals = new RareTraffic(listing.pairs().getLast(), clients);
+        resuming = script.hasApis() ? new ResumingClients(group, folder) : null;
         Client first = clients.getFirst();
         funded = first.whenReady()
                 .thenCompose(_ -> first.transfer(day.deposits(), _ -> {}))
@@ -83,6 +85,9 @@ final class Drill implements Agent {
 
     private long send(long nowNanos) {
         upheavals.step(nowNanos);
+        if (resuming != null) {
+            resuming.step(nowNanos);
+        }
         if (nowNanos >= burstAt) {
             burstAt = nowNanos + BURST_GAP_NANOS;
             startNanos = nowNanos - BURST_NANOS - day.dueNanos();

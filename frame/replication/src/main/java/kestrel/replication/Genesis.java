@@ -18,13 +18,17 @@ import org.jspecify.annotations.Nullable;
 public final class Genesis implements LeaderContext {
     final BatchWriter batch;
 
-    Genesis(Venue venue) {
+    private final long micros;
+
+    /** @param micros the time of the entry that is being written, which stands still meanwhile */
+    Genesis(Venue venue, long micros) {
+        this.micros = micros;
         batch = new BatchWriter(venue.listing().lanes());
     }
 
     /** Every member of every partition must be given the same venue and time. */
     public static void write(Folder logFolder, ReplicatedMachine machine, int partition, Venue venue, long wallMicros) {
-        Genesis genesis = new Genesis(venue);
+        Genesis genesis = new Genesis(venue, wallMicros);
         long stamp = Stamp.next(0, wallMicros, partition);
         Leadership leadership = machine.lead(genesis);
         leadership.configure(venue);
@@ -52,7 +56,7 @@ public final class Genesis implements LeaderContext {
 
     @Override
     public long micros() {
-        throw Invariant.broken("a new log holds no request");
+        return micros;
     }
 
     @Override

@@ -90,7 +90,7 @@ public final class OfflineLog {
      * open order. An empty entry follows, which tells a member that starts on this log that all before it has committed.
      */
     public void beginHistory(long afterStamp, int partition, Consumer<Leadership> decide) {
-        Genesis context = new Genesis(venue());
+        Genesis context = new Genesis(venue(), Stamp.micros(Math.max(afterStamp, state.stamp())));
         Leadership leadership = state.machine.lead(context);
         leadership.endSessions();
         decide.accept(leadership);

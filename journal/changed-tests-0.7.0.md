@@ -1,6 +1,6 @@
 # The tests that changed for 0.7.0
 
-A fault test may be replaced only by one as strict, and someone other than its author must check that. The authors and the reviewer were models. The payout log's replacements, `CapacityTest` and the last form of `BookBytesTest` have yet to be reviewed.
+A fault test may be replaced only by one as strict, and someone other than its author must check that. The authors and the reviewer were models.
 [Unreleased work](unreleased-work.md) lists the features that were left out, whose tests went with them.
 
 ## Weaker than before
@@ -8,6 +8,8 @@ A fault test may be replaced only by one as strict, and someone other than its a
 | Check | What it no longer sees | Why |
 |---|---|---|
 | `Statements`, in `sim --upgrade-from` only | A listed fill that lacks its uncross mark | Gateways of 0.6.0 cannot give it |
+| The checker, in `sim --upgrade-from` only | A level that is left out where some lots fit, even after `finalize` | It is not told when the new rules begin |
+| `BookBytesTest` | A shard's fixed overhead of 2 to 4 MiB | It is stricter on each order's bytes instead |
 
 ## Replaced
 
@@ -15,9 +17,9 @@ A fault test may be replaced only by one as strict, and someone other than its a
 |---|---|
 | `OldClusterTest`, `PredecessorsTest`, `WatchMarkTest`, three cases of `StandbyTest` | `PayoutTest`, `PayoutLogTest` and `RivalsTest` cover the [payout log](payout-log.md). A restore beside a promoted standby used to be declined; now it claims the witness, and that site must halt and pay nothing |
 | `StandbyTest`, `RunbookTest`, `BucketArchiveTest`, `ReleasedFoldersTest` | Split into shorter classes, with the same cases |
-| `SitesViewTest` | A standby is ready on the word of two members, where one was enough. Not yet reviewed |
-| `RivalsTest` | The rivals are restored from the first venue's logs at two moments, where they began from its first entry, and single members lose the witness too. The one with the later backup may be declined as contradicted, which the old story could not reach. Not yet reviewed |
-| `LineageTest`, `BadInputTest` | The venues share a witness. Each earlier one must halt and refuse a withdrawal as `superseded`, where it had to stay down. A page of a later history gets that refusal too, and not 410. Not yet reviewed |
+| `SitesViewTest` | A standby is ready on the word of two members, where one was enough |
+| `RivalsTest` | The rivals are restored from the first venue's logs at two moments, where they began from its first entry, and single members lose the witness too. The one with the later backup may be declined as contradicted, which the old story could not reach |
+| `LineageTest`, `BadInputTest` | The venues share a witness. Each earlier one must halt and refuse a withdrawal as `superseded`, where it had to stay down. A page of a later history gets that refusal too, and not 410 |
 | `StandbyFitnessTest` | A new standby must be known to the witness, where it was the archive. The member with too little memory is the last partition's, since the order log's hold no accounts |
 | `AbsentPartitionReadTest` | Folded into `AbsentPartitionTest`. Behind the order log its cuts held nothing up, so they now cut the order log |
 | `GrowthTest` | While a new partition is down after its fork, the old one must go on, where it had to refuse. One staging waits for its event, and no longer looks every millisecond |
@@ -30,9 +32,27 @@ A fault test may be replaced only by one as strict, and someone other than its a
 | `LedgerCheck` | A frozen account's stop may be a taker, as its resting order may be a maker |
 | The checker's `STALE_OR_LATE` | A quote that can have been late may have stood for the next one's lock |
 | `BookBytesTest`, `CapacityTest` | An order counts as 412 bytes. The growth between two sizes is held to that with no allowance; the fixed allowance went from 2 to 4 MiB |
-| `Evidence.mayBeStale` | It measured lateness in true time, and [failed a sound run](bugs/checker-misjudged-late-and-expired-requests.md) whose clocks had jumped. It now requires over a second from the stamp of the request's batch (`Lateness`) in every run, and in true time too where clocks are true. Not yet reviewed |
+| `Evidence.mayBeStale` | It measured lateness in true time, and [failed a sound run](bugs/checker-misjudged-late-and-expired-requests.md) whose clocks had jumped. It now requires over a second from the stamp of the request's batch (`Lateness`) in every run, and in true time too where clocks are true |
 | `LedgerSearchTest` | Its made-up trades have the price 1, and not 0 |
 | `QuotesTest` | A quote sent on hearing of a trip may be accepted, and must then end as `protection_tripped`. The rejection is still required, after a read of balances ([why](bugs/quote-is-accepted-after-its-pull-was-told.md)) |
-| `QuoteRulesTest`, `QuotePromisesTest` | A level whose lock is short must keep the lots that fit, where it had to be left out. |
-| Two cases of `FixCopiesTest` | They had parts of a mass cancel refused by the key's rate, which one that takes an order now passes. They first use up the allowance for those that find none. Their checks are unchanged. Not yet reviewed |
-| `ResentTest`'s upgrade from 0.5 | Its order is placed after going back to the old rules, and not before, since the new rules put it in tables that the old ones lack. Not yet reviewed |
+| `QuoteRulesTest`, `QuotePromisesTest` | A level whose lock is short must keep the lots that fit, where it had to be left out |
+| Two cases of `FixCopiesTest` | They had parts of a mass cancel refused by the key's rate, which one that takes an order now passes. They first use up the allowance for those that find none. Their checks are unchanged |
+| `ResentTest`'s upgrade from 0.5 | Its order is placed after going back to the old rules, and not before, since the new rules put it in tables that the old ones lack |
+
+## The review
+
+A model that wrote none of these changes read each against its earlier form. It ran only the tests that it added to.
+
+| Test | Verdict |
+|---|---|
+| `SitesViewTest`, `Statements`, `QuotesTest`, `LineageTest`, `FixCopiesTest` | As strict, and each has a further check |
+| `Evidence.mayBeStale` | Stricter than the form that let any `stale` pass when clocks had faults. It allows `stale`, and never requires it |
+| `QuotePromisesTest`, `CapacityTest`, `StandbyFitnessTest`, `ResentTest`, `Complication` | As strict, by the rules that the manual now states |
+| `AuditTest` | As strict. It waits until a twin is whole before it stops the other, which keeps the faults within the design |
+| The split classes, `DegradationTest`, the checker's `Rules`, `UpgradeSteps`, `Auctioneer` | Their checks moved. None was found missing |
+| `FailoverTest`'s crowd | Stricter: each client must hear of both its orders, in order. It turns the tail off, to reach the same streams |
+| `PatienceTest` | Its class is gone, and `SilenceDetectorTest` has its cases |
+| `RivalsTest` | **Was weaker:** the later backup could be declined as contradicted with no cause. It now needs an unrecorded withdrawal from an account that the other venue has paid from |
+| `BadInputTest` | **Was weaker:** nothing asked for a page of an earlier history any more. `EndedHistoryTest` now does |
+| `OldClusterTest`, `PredecessorsTest`, `WatchMarkTest` | **Were weaker:** nothing showed that a key which may not open a restored venue leaves the old one paying. `PayoutTest` now does. Most other cases were about marks and notices, and of those that a venue keeps until `finalize`, only `WitnessUpgradeTest` is left |
+| The checker's rules for `overflow`, buying by amount and levels that are cut down | They agree with the manual. The `detail` of an expiry is not judged there |

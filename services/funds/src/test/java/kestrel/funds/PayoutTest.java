@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
 import kestrel.protocol.History;
+import kestrel.protocol.Key;
 import kestrel.protocol.Listing;
 import kestrel.protocol.PairState;
 import kestrel.protocol.Reason;
@@ -17,6 +18,7 @@ import kestrel.protocol.funds.Call;
 import kestrel.protocol.funds.Call.Transfers.Row;
 import kestrel.protocol.funds.Reply;
 import kestrel.protocol.operate.ClaimWitness;
+import kestrel.protocol.operate.IssueKey;
 import kestrel.protocol.operate.Operation;
 import kestrel.protocol.operate.SetHalted;
 import kestrel.protocol.operate.SetPairState;
@@ -194,6 +196,22 @@ class PayoutTest {
         assertThat(restored.dollars()).isEqualTo(old.dollars());
         assertThat(restored.answers(Story.buy(2, BTC_USD, 1, 1))).containsExactly("locked 1");
         assertThat(witness.payouts(PLACE)).hasSize(2);
+    }
+
+    @Test
+    void aKeyThatMayNotOpenARestoredVenueClaimsNothing() {
+        Site old = new Site().witnessed();
+        Site restored = new Site().witnessed().restoredAs(7);
+        Key key = new Key("trader", Key.hash("secret"), Key.Access.TRADE, ANN, ANN);
+        assertThat(restored.operate(new IssueKey(key))).isEmpty();
+        FakeClient trader = FakeClient.attached(restored.venue, 0, key, 2);
+
+        for (Operation opening : List.of(new SetHalted(false), new ClaimWitness(History.UNKNOWN))) {
+            assertThat(trader.ask(new Call.Operate(1, 1000, opening))).isEqualTo(new Reply.Failed(1, Reason.FORBIDDEN));
+        }
+
+        old.pay("w", OUT);
+        assertThat(witness.payouts(PLACE)).hasSize(1);
     }
 
     @Test

@@ -129,6 +129,7 @@ public final class Rivals {
         SimBackup earlier = first.site.backUp();
         runFor(Dice.millis(random, 0, 1000));
         SimBackup later = first.site.backUp();
+        int sentBeforeLater = sent.size();
         runFor(Dice.millis(random, 0, 1000));
 
         List<Rival> restored = List.of(start(7, earlier), start(8, later));
@@ -156,6 +157,9 @@ public final class Rivals {
             } else {
                 // Only the later backup can have an unrecorded withdrawal that the other venue never knew of.
                 require(superseded == 7, "the venue with the earlier backup takes itself for contradicted");
+                require(
+                        mayContradict(superseded, sentBeforeLater),
+                        "a venue takes itself for contradicted with no cause");
             }
         }
         reckon(winner);
@@ -172,6 +176,18 @@ public final class Rivals {
                     }
                     return failure == null;
                 }));
+    }
+
+    /** Whether that history has paid from the account of one of the first withdrawals, which the first venue never recorded. */
+    private boolean mayContradict(long history, int withdrawals) {
+        return IntStream.range(0, withdrawals)
+                .filter(index -> {
+                    Payout payout = recorded.get(String.valueOf(index));
+                    return payout == null || payout.id().history() != History.FIRST;
+                })
+                .mapToObj(sent::get)
+                .anyMatch(unrecorded -> recorded.values().stream()
+                        .anyMatch(paid -> paid.id().history() == history && paid.account() == unrecorded.account()));
     }
 
     private Rival start(long history, @Nullable SimBackup backup) {

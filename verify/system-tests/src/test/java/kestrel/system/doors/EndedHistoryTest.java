@@ -93,6 +93,9 @@ class EndedHistoryTest {
             web.post("/v1/orders", BID).is(503, "{'error':'pair_halted'}");
             succeed("venue open", whole);
             web.post("/v1/orders?history=0", BID).is(410, "{'error':'history_ended'}");
+            for (String list : List.of("fills", "orders/closed")) {
+                web.get("/v1/" + list + "?account=2&page=1-0-0").is(410, "{'error':'history_ended'}");
+            }
             web.get("/v1/status?account=2&client_order_id=900").is(200, "{'state':'unknown'}");
             web.post("/v1/orders?history=" + history, BID).is(200, "{'event':'accepted'}");
             web.get("/v1/depth?pair=BTC-USD").is(200, "{'history':" + history + "}");

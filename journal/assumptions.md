@@ -73,4 +73,4 @@ None of these was the running version. The JVM's flags and the collectors' names
 One older assumption failed in a run. `Segments.openIfPresent` took a file that exists after a failed open to have existed during it. A twin that was
 starting its log at a peer's position made the file in between, and its process stopped. It now opens the file again.
 
-zstd-jni stayed at 1.5.7-9 for a while, because later ones bind through the foreign function API, which cost each start 0.1 s. Their security fixes outweigh that.
+zstd-jni stayed at 1.5.7-9 for a while, because later ones bind through the foreign function API, which cost each start 0.1 s. Their security fixes outweigh that, and the launcher now [picks their JNI classes](restart-cost.md#the-storm-in-070).

@@ -156,6 +156,33 @@ So the lead is now how much lies after the snapshots when the kill comes, more t
 
 `ArchiveCopier` was a **wrong guess** for most of the gap. In one storm on the crowded host, the small processes' archive threads took 2.5 of 80 s, against 0.7 of 74.
 
+## The storm in 0.7.0
+
+One storm on an idle machine, with 200,000 accounts, took 6.9 s. Its timeline showed two causes, which add up.
+
+| Seconds from the kill | Started | Loaded | Live | Replayed |
+|---|---|---|---|---|
+| The median process | 1.0 | 2.5 | 3.5 | 0.5 MB |
+| The deep shard's twins | 1.2; 0.9 | 3.8; 4.0 | 6.4; 6.9 | 20; 24 MB |
+
+**Starting.** The forty processes used 94 s of processor time in the first 4 s, of which the optimising compiler had 23. Linux shares the cores equally among them, so the deep shard loads at the crowd's pace.
+The floor is that sum divided by the cores. A profile showed that the newer zstd-jni, taken for its security fixes, binds 56 functions through the foreign function API.
+That generates classes, and so makes the JDK's class generator hot. The jar also has classes for Java 21, which call the same library through JNI.
+
+| One process that loads three small snapshots; medians of five, ms | Processor time | Optimising compiler | Loading thread |
+|---|---|---|---|
+| As it was | 1,233 | 284 | 264 |
+| zstd through JNI (`-Djdk.util.jar.version=21`) | 897 | 153 | 95 |
+| That, and ten times the optimising compiler's thresholds: kept | 780 | 64 | 89 |
+| Fifty times | 760 | 30 | 98 |
+| JNI, and no specialised downcalls | 1,002 | 151 | 124 |
+
+Higher thresholds [once lost](recovery.md#the-compiler). With the light cache they no longer do, since hot code waits in its quick form and not in its profiling one.
+The property also gives Jackson and Bouncy Castle their classes for Java 21. Stripping zstd's jar would spare them that, but would change a file whose checksum its makers publish.
+
+**Replaying.** The deep shard's limit is 8 MB, but it owed three times that. The rest after each snapshot set its cycle, at 10 s, as it [once did for funds](snapshots.md#when-to-take-one).
+This is probably why slow storms had more to regenerate. A shard's rest now ends after 3 s.
+
 ## Memory is higher than in 0.5.0: traced, not fixed
 
 On an idle machine, at `a5fc1bd6`, the default layout's matching processes peaked at 573 and 518 MiB, against 0.5.0's 451 and 429. Funds and settlement were within about 2%.

@@ -52,6 +52,18 @@ On an idle host of 32 cores, `chaos silent-failures-twin --seconds 40 --accounts
 | Before | 70, 56, 64, 63 | 3.6 / 39 / 71 |
 | After | 11, 10, 12, 11 | 2.8 / 5.4 / 11.6 |
 
+## What is left above the floor
+
+These are single runs on the idle host, of four failures each, with the 30 ms threshold for leaders.
+
+| Paused | Gaps, ms | Floor | What lies above it | Gaps at the return, ms | p99, ms |
+|---|---|---|---|---|---|
+| A twin | 10 to 12 | 8 | 2 ms of quiet before the probe, and a threshold of twice the longest delay | 5 to 10 | 2.8 |
+| A follower | 7 to 13 | 8 | The same | 11 to 17 | 3.1 |
+| A zone | 129, and then 43 to 54 | 14 | 21 ms of threshold beyond the noise; then 13 to 24 for the vote, the takeover, the resends and the backlog | 14 to 36 | 8.4 |
+
+The first failure was slow because [the detector](failure-detector.md) still remembered the silences from the start of the traffic. In the simulator a zone costs 3 to 6 ms beyond its election, so the rest of the 13 to 24 is work, and not waiting.
+
 ## Taking nothing back early
 
 A replica that was away, or over 200 ms behind, must keep up for 10 s before a stream prefers it again. It still stands in at once for one that fails.

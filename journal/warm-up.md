@@ -72,6 +72,8 @@ the follower led only a third of its drill, and the drill had no backlog. Three 
 `PerMethodSpecTrapLimit=0` is for speculation on nulls, which the other limits miss. Neither run above had such a trap. In the earlier traces it deoptimised the deciding path in three of four
 repeated takeovers, and in none of six with speculation off. `-XX:-UseTypeSpeculation` does the same, but makes the start-up cache unusable.
 
+On a crowded host, where `up` gave up after 3 s, both followers then warmed up for 25 to 30 s. A rolling restart of the three members took 43 s, most of it waiting for a warm successor.
+
 Not built: a lost link in the drill, since no trap was left to remove; and having each member lead under real load before the venue opens, which would need real traffic.
 
 ## The trap limits stay

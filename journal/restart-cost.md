@@ -181,7 +181,16 @@ Higher thresholds [once lost](recovery.md#the-compiler). With the light cache th
 The property also gives Jackson and Bouncy Castle their classes for Java 21. Stripping zstd's jar would spare them that, but would change a file whose checksum its makers publish.
 
 **Replaying.** The deep shard's limit is 8 MB, but it owed three times that. The rest after each snapshot set its cycle, at 10 s, as it [once did for funds](snapshots.md#when-to-take-one).
-This is probably why slow storms had more to regenerate. A shard's rest now ends after 3 s.
+This is probably why slow storms had more to regenerate. A shard's rest now ends after 3 s, so a deep book is saved about three times as often. What that costs its clients was not timed.
+
+| One storm each on the idle machine, s | The median process is live | The deep shard has loaded | Its replay | All are live | Processor time in 4 s; the optimising compiler's |
+|---|---|---|---|---|---|
+| As it was | 3.5 | 4.0 | 2.9, of 24 MB | 6.9 | 94; 23 |
+| Cheaper starts | 2.7 | 3.0 | 2.7, of 23 MB | 5.8 | 79; 6.6 |
+| And the shorter rest | 3.2 | 4.1 | 1.2, of 8 MB | 5.4 | 79; 7.9 |
+
+**The goal of 4.5 s is missed.** The best load and the short replay would add up to 4.2 s, but no run has shown both. In the last run the funds members and the generator used twice their usual processor time, and why is not known.
+The deep shard takes 2 to 3 s to load with under 1 s of processor time. The next suspect is the disk, since every process drops its log from the page cache and reads it again.
 
 ## Memory is higher than in 0.5.0: traced, not fixed
 

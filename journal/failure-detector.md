@@ -36,10 +36,24 @@ none of which raised an alarm, and 13 s later the threshold was still 75 ms (`5d
 **Wrong guess:** that a leader which was only late shows that by its next append. It reads of the later term first, and never sends one. So the doubling in 0.6.0 cannot have seen a paused leader's false alarm.
 `SilentLeaderTest` showed one election after another. Any frame from the deposed member now ends its silence.
 
+## What it gains
+
+A leader is paused for 3 s in every 10, at 300,000 a second on the idle host (`chaos silent-failures-leader`).
+
+| Build | Longest gap of each pause, ms |
+|---|---|
+| `47f2fc7c`, with the fixed timeout and no undo, three runs | 140 to 171 |
+| `57c47a06`, with the long memory for every silence, one run | 122, 46, 45 |
+
+In the simulator, where work takes no time, the loss of a zone with all three leaders of two partitions costs 34 ms (`LostZoneTest`). So about 12 ms of a real gap is the new leader's takeover and backlog.
+
 ## A vote in one sync
 
 A vote replaced the file `term`: a sync of the file and one of its folder, at the candidate and then at the voter. It now overwrites one of two small files in place, and the candidate asks before it writes.
 Until `upgrade finalize` it still replaces `term`, which is all that 0.6.0 reads, but the two members already do so side by side.
+
+On the idle host's disk, replacing the file took 525 µs at the median and overwriting one 107, of 200 tries each. So an election's syncs fall from about 1,050 µs to about 110, which no gap of 45 ms shows.
+It matters where syncs are slow: on a crowded host the four had taken up to 69 ms.
 
 | Option | |
 |---|---|

@@ -6,6 +6,35 @@ impaired, and its clients moved to the other one, with older cursors.
 
 The floor for an arrival is its accept, logon, subscription and attach, about 70 µs of the loop, plus the reports that it missed, which are usually none.
 
+## Figures
+
+All are single runs on a 32-core virtual machine whose cores waited 23 to 95 s for their host, with 200,000 accounts, 300,000 requests a second and no TLS. None had a violation.
+The command is `bench --connections 10000 --threads 5 --kill-gateway --ramp --check-later`.
+
+| One of two gateways is killed | Calm p99, by second, ms | Longest gap, ms | Slow for, s | p99 of the run, ms |
+|---|---|---|---|---|
+| Before, in earlier runs under one key | 10 to 7,600 | 2,300 to 18,000 | To the run's end | Seconds |
+| The tail and the merged index alone | 6.8 to 14.6 | 480 | 3.3 | 1,148 |
+| With the rest of this entry; two runs | 5.7 to 7.3; 6.2 to 8.3 | 286; 291 | 1.9; 0.9 | 90; 70 |
+
+The steps after the tail were not timed one by one. The goal of 6 ms is missed. The senders' own lag has a p99 of 3.4 ms, and one gateway with all 10,000 connections is no slower than two, so the
+senders are probably half of it. Each of them also spends about 250 µs on a reconnection, where the gateway's loop spends 40 to 70. Ten sending threads were worse than five: one found no core, and stalled for 664 ms.
+
+| Other runs | |
+|---|---|
+| A gateway falls silent, with four connections | Gaps of 32 and 26 ms, where 0.6.0 had 112 to 140 |
+| A gateway is stopped on purpose | A gap of 14 ms, of which 8 passed before the next gateway had taken the subscription. The warm-up has run that code since |
+| WebSockets alone | p50 2.0 ms and p99 7.6, which misses the goal of 5 |
+| 18,000 connections, half of them WebSockets, on four gateways | p99 of 17 to 54 ms by second, with a lag of 194 ms in the senders. All were back 0.96 s after a kill |
+| 3 million a second for 8 s, over 10,000 connections | The venue answered 654,000 a second. The run timed out on the senders' backlog, so its recovery was not timed |
+
+100,000 connections were not run. These machines let a process open 20,000 files, and four gateways need 33,000 each once one is lost. The most was 30,000, from three generators on a crowded host.
+
+**Wrong guess: accepting only 24 connections a turn.** It kept turns short, but the last client was back only after 1,088 ms, which is the kernel's wait before it repeats a dropped SYN. Sockets are now
+accepted 128 a turn, and wait unread in the process.
+
+**Left.** The first collections after a crowd arrives copy its connections' objects, and took 56 to 83 ms. A parallel collector for gateways was not tried: it cannot make large arrays in the old generation.
+
 ## What an arrival reads
 
 | Option | An arrival costs | Each request costs | |
@@ -33,6 +62,22 @@ A crowd that finds no better gateway used to ask again after 60 ms, doubling: fi
 The study proposed a standby for every client, whose gateway would announce the other's death. That doubles every limit on connections, and a client that sends little loses little by waiting.
 So only busy clients keep one, and the bar rises with the crowd. They need no announcement: their own traffic shows a silence within milliseconds, and the standby's answer to a ping shows that the
 silence is not their own.
+
+## WebSockets
+
+Each was a binary client over loopback, with a listing of its own: 230 KB of heap and three open files. Clients of a thread now share a listing, and reach the gateway's loop through memory (`LoopLink`).
+A WebSocket takes 21 KiB and one file, and a binary connection 7 KiB, by the live heap with 200 connections and with 8,200.
+
+Parsing was 18% of the web threads' time and two thirds of their garbage, so `PlainJson` reads the usual message without making strings. Its gain alone was not timed.
+The senders spent twice as much as the gateway, 28% of it in a general parser, which `JsonScanner` replaces.
+
+A WebSocket's requests are marked `once`, which costs funds twice as much as a plain one. That is the likeliest part of the millisecond by which its median trails the binary protocol's.
+
+## One key's crowd
+
+A key earned one copy of an event for each 125 ns, on the guess that a copy takes 30. With 2,000 connections a copy misses the cache, and once it takes 125 ns the key earns as fast as the loop can spend.
+Copies are now charged their measured time, up to 16 times their price, since a longer time is a pause of the process. `chaos fan-out --accounts 200000 --rate 20000` then delayed other shards by 37 ms.
+Earlier runs gave 320 and 508 ms, but on a crowded host, so that is no measure of this change.
 
 ## Sessions
 

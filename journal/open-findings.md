@@ -69,7 +69,7 @@ A funds member that also holds 3 million open orders took 6.5 s to restart at th
 One key can still make other shards wait over 100 ms, though nobody is refused ([figures](bounded-work.md#pieces-are-not-enough)). `chaos largest-calls` gave 147 ms, as a mass cancel is one step.
 `chaos fan-out` gave 1.5 s. Since [a key's crowd takes turns](bugs/a-keys-crowd-slows-its-gateway.md) it gave 320 and 508 ms, with no violation
 (`--accounts 200000 --rate 20000 --shards 4 --pairs 8 --seed 743363660`, with no warm-up, on a host at three times its cores). In a profile, one gateway's loop spent about a second copying the sweep's 200,000 events
-for that key, and a few ordinary clients left it. A key's copies have fixed prices, for warm code on a core of its own, so there they took the whole loop and not a quarter. Charging measured time would end that, and was not tried.
+for that key, and a few ordinary clients left it. A key's copies have fixed prices, for warm code on a core of its own, so there they took the whole loop and not a quarter. They are now [charged by measured time](crowds.md#one-keys-crowd).
 
 On 4-core machines the planned warm-up ends early, so a member's [first time as leader](failover.md#the-runs) can take over 2 s to clear a backlog.
 

@@ -19,9 +19,10 @@ final class ElectionCount {
         before = site.elections(PATIENCE);
     }
 
-    /** Empty if the count is not known, as when the venue has moved to another site, or a log's members do not answer. */
+    /** Empty if the venue has moved to another site or release, or a log's members do not answer. */
     Optional<Long> soFar() {
-        Map<String, Long> now = site.equals(target.cluster()) ? site.elections(PATIENCE) : Map.of();
+        boolean canAsk = site.equals(target.cluster()) && !target.isUpgraded();
+        Map<String, Long> now = canAsk ? site.elections(PATIENCE) : Map.of();
         if (before.isEmpty() || !now.keySet().equals(before.keySet())) {
             return Optional.empty();
         }

@@ -213,13 +213,17 @@ public final class ClusterPlan {
     /**
      * A cluster's ports look free while it is down, so JVMs that make clusters side by side can each take a lane. The
      * property is off since a lane has fewer ports; the system tests set it for each fork. It prevents clashes, and its
-     * gain was not measured (journal/commands.md).
+     * gain was not measured (journal/commands.md). The lanes lie below the usual range if there is room, since the
+     * commands that a test starts as processes of their own have no lane.
      */
     public static int findFreePorts(int count) {
         Integer lane = Integer.getInteger("kestrel.portLane");
         int width = AUTOMATIC_PORTS / (lane == null ? 1 : PORT_LANES);
-        int lowest =
-                endOfAutomaticPorts() - AUTOMATIC_PORTS + (lane == null ? 0 : Math.floorMod(lane, PORT_LANES) * width);
+        int lowest = endOfAutomaticPorts() - AUTOMATIC_PORTS;
+        if (lane != null) {
+            boolean roomBelow = lowest - AUTOMATIC_PORTS >= FIRST_UNPRIVILEGED_PORT;
+            lowest += Math.floorMod(lane, PORT_LANES) * width - (roomBelow ? AUTOMATIC_PORTS : 0);
+        }
         for (int search = 0; search < PORT_SEARCHES; search++) {
             int first = lowest + portsTried.getAndAdd(count) % width;
             if (first + count <= lowest + width

@@ -9,7 +9,7 @@ had room for 150,000 a second. The window counts only time in which a leader run
 | A shorter window | No. Programs rely on 60 seconds |
 | One hash table for each stretch of time, dropped whole | No. A miss, which is the usual case, would probe every one |
 | Fixed rows of four to seven words | About 53 bytes with the index, on paper, and more code than varints |
-| Pending receipts stay in the table, and finished ones move to a packed file with an index that is never deleted from | **Chosen** for 0.3.0. The table [has since gone](#written-once) |
+| Pending receipts stay in the table, and finished ones move to a packed file with an index that is never deleted from | **Chosen** for 0.3.0. Both have since given way to [flat receipts](flat-receipts.md) |
 
 The log's old records keep their meaning, so nothing is gated: a new leader files what an old one left in the table. That table
 keeps its largest size, which the limits do not count, so a venue that 0.2.0 once filled with receipts has up to 2 GB less to spare.

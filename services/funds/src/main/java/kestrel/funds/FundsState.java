@@ -41,6 +41,7 @@ import kestrel.funds.sessions.Fences;
 import kestrel.funds.sessions.Sessions;
 import kestrel.funds.shares.BalanceShares;
 import kestrel.funds.shares.OrderShares;
+import kestrel.funds.shares.ShareRule;
 import kestrel.funds.splits.Inheritance;
 import kestrel.funds.splits.StrayOrders;
 import kestrel.funds.transfers.TransferBatches;
@@ -94,6 +95,7 @@ public final class FundsState {
     public final Balances balances;
     public final Orders orders;
     public final Stakes stakes;
+    public final ShareRule shareRule = new ShareRule();
     public final OrderShares shares;
     public final BalanceShares balanceShares;
     public final Sessions sessions;
@@ -157,7 +159,7 @@ public final class FundsState {
         balances = new Balances(memory);
         orders = new Orders(memory);
         stakes = new Stakes(memory, balances, rules);
-        shares = new OrderShares(memory, orders);
+        shares = new OrderShares(memory, orders, shareRule);
         sessions = new Sessions(memory);
         batches = new TransferBatches(memory, rules);
         lanes = new Lanes(memory, rules);
@@ -181,7 +183,7 @@ public final class FundsState {
         expiries = new Deadlines(memory);
         inheritance = new Inheritance(memory.addedIn(Rulebook.V0_4), lanes);
         quotes = new QuoteState(memory.addedIn(Rulebook.V0_6), this);
-        balanceShares = new BalanceShares(memory.addedIn(Rulebook.V0_6_0), balances, shares);
+        balanceShares = new BalanceShares(memory.addedIn(Rulebook.V0_6_0), balances, shareRule);
         stops = new StopPrices(memory.addedIn(Rulebook.V0_7), orders);
         callCounts = new CallCounts(memory.addedIn(Rulebook.V0_7));
         shardCounts = memory.newDerivedArray(NOTES + 1);
@@ -327,7 +329,7 @@ public final class FundsState {
         restrictions.set(next);
         terms.set(next.terms());
         payouts.setVenue(next);
-        shares.setKeyCount(next.keys().size());
+        shareRule.setKeyCount(next.keys().size());
         listing = next.ownership();
         Split split = listing.partitions() > next.listing().partitions()
                 ? next.placement().pendingSplit()

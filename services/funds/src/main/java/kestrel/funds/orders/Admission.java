@@ -13,7 +13,7 @@ import kestrel.funds.retries.RepeatCheck;
 import kestrel.funds.sessions.Attachment;
 import kestrel.funds.sessions.Sessions;
 import kestrel.funds.shares.Capacity;
-import kestrel.funds.shares.OrderShares;
+import kestrel.funds.shares.ShareRule;
 import kestrel.funds.shares.Sweeps;
 import kestrel.funds.shares.Throttle;
 import kestrel.funds.shares.Throttles;
@@ -480,11 +480,10 @@ public final class Admission {
 
     /** Whether room is so scarce that the order is charged to its key. */
     public boolean isCounted(Request order, Pair pair) {
-        return OrderShares.isCounted(state.places(), capacity.limits().openOrders())
+        return ShareRule.isCounted(state.places(), capacity.limits().openOrders())
                 || capacity.books().isCounted(pair.shard(), isNoted(order), state)
                 || (isNoted(order)
-                        && OrderShares.isCounted(
-                                state.notes(), capacity.limits().notedOrders()));
+                        && ShareRule.isCounted(state.notes(), capacity.limits().notedOrders()));
     }
 
     private static boolean isNoted(Request request) {

@@ -6,7 +6,7 @@ import kestrel.funds.FundsState;
 import kestrel.funds.retries.RepeatCheck;
 import kestrel.funds.sessions.Attachment;
 import kestrel.funds.shares.Capacity;
-import kestrel.funds.shares.OrderShares;
+import kestrel.funds.shares.ShareRule;
 import kestrel.funds.shares.Sweeps;
 import kestrel.protocol.Action;
 import kestrel.protocol.Key;
@@ -63,9 +63,9 @@ public final class FastPath {
                 && context.pressure() == null
                 && context.doubtMicros() == 0
                 && !removals.hasOverdue()
-                && !OrderShares.isCounted(
+                && !ShareRule.isCounted(
                         state.places() + (long) requests, capacity.limits().openOrders())
-                && !OrderShares.isCounted(
+                && !ShareRule.isCounted(
                         state.notes() + (long) requests, capacity.limits().notedOrders())
                 && receipts.isAmpleFor(requests)
                 && capacity.books().isAmpleFor(requests, state)

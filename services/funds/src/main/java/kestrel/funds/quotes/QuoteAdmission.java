@@ -10,7 +10,7 @@ import kestrel.funds.orders.Admission;
 import kestrel.funds.orders.Admission.Verdict;
 import kestrel.funds.sessions.Attachment;
 import kestrel.funds.shares.Capacity;
-import kestrel.funds.shares.OrderShares;
+import kestrel.funds.shares.ShareRule;
 import kestrel.funds.shares.Throttle;
 import kestrel.protocol.Action;
 import kestrel.protocol.Ladder;
@@ -85,7 +85,7 @@ public final class QuoteAdmission {
                 && !sums.hasTripped(protect.account, pair.quote());
         long keyTag = from.throttle.keyTag;
         int most = Math.ceilDiv(mostQuoters(), shards);
-        if (isNew && !state.shares.allowsValueLimit(quotes.values.chargedTo(keyTag), sums.size(), most)) {
+        if (isNew && !state.shareRule.allows(quotes.values.chargedTo(keyTag), sums.size(), most)) {
             return admission.deny(from, protect, Reason.AT_CAPACITY);
         } else if (!sums.hasTripped(protect.account, pair.quote()) && !mayGoToEveryShard(from.throttle)) {
             return admission.deny(from, protect, Reason.OVERLOADED);
@@ -93,7 +93,7 @@ public final class QuoteAdmission {
         from.throttle.chargeRows(Throttle.Kind.ORDER, shards);
         recorder.send(new ValueLimit(
                 protect.account, pair.quote(), false, protect.quantity, protect.get(OrderField.WINDOW_MILLIS)));
-        if (isNew && OrderShares.isCounted(sums.size(), most)) {
+        if (isNew && ShareRule.isCounted(sums.size(), most)) {
             recorder.chargeValueLimit(protect.account, pair.quote(), keyTag);
         }
         return accept(from, protect);
@@ -160,7 +160,7 @@ public final class QuoteAdmission {
         }
         int known = quotes.quoters.size();
         Verdict accepted = admission.accept(from, request, NONE);
-        if (quotes.quoters.size() > known && OrderShares.isCounted(known, mostQuoters())) {
+        if (quotes.quoters.size() > known && ShareRule.isCounted(known, mostQuoters())) {
             recorder.chargeQuoter(from.throttle.keyTag);
         }
         return accepted;

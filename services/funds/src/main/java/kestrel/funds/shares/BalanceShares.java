@@ -10,7 +10,7 @@ import kestrel.state.RecordTable;
 
 /**
  * Keeps one key from taking all the room for accounts and balances, which are never closed. At most venues one custodian opens
- * nearly all of them, so only the last part of each table is charged for, and shared by the rule of {@link OrderShares}.
+ * nearly all of them, so only the last part of each table is charged for, and shared by the {@link ShareRule}.
  */
 public final class BalanceShares {
     private static final int SHARED_PART = 32;
@@ -19,13 +19,13 @@ public final class BalanceShares {
     private static final int BALANCES = 1;
 
     private final Balances balances;
-    private final OrderShares rule;
+    private final ShareRule rule;
     private final RecordTable byKey;
     private final LongArray totals;
     /** By account and asset, the balances that have been charged for. An order's may be opened much later, or never. */
     private final RecordTable charged;
 
-    public BalanceShares(Memory memory, Balances balances, OrderShares rule) {
+    public BalanceShares(Memory memory, Balances balances, ShareRule rule) {
         this.balances = balances;
         this.rule = rule;
         byKey = memory.newTable(BALANCES + 1);
@@ -78,7 +78,7 @@ public final class BalanceShares {
     }
 
     private boolean hasShare(long keyTag, int table, int limit) {
-        return rule.allows(byKey.get(byKey.find(keyTag, 0), table), totals.get(table), limit / SHARED_PART);
+        return rule.allowsCharged(byKey.get(byKey.find(keyTag, 0), table), totals.get(table), limit / SHARED_PART);
     }
 
     private void count(long keyTag, int table) {

@@ -90,9 +90,9 @@ public final class BookRoom {
             BookPlaces free = free(shard, noted, state);
             long orders = state.ordersOn(shard);
             long notes = state.notesOn(shard);
-            return OrderShares.isCounted(openBytes(state), mostBytes)
-                    || OrderShares.isCounted(orders, orders + free.orders())
-                    || (noted && OrderShares.isCounted(notes, notes + free.notes()));
+            return ShareRule.isCounted(openBytes(state), mostBytes)
+                    || ShareRule.isCounted(orders, orders + free.orders())
+                    || (noted && ShareRule.isCounted(notes, notes + free.notes()));
         }
 
         boolean allows(long keyTag, int shard, boolean noted, FundsState state) {
@@ -149,8 +149,7 @@ public final class BookRoom {
 
     /** Whether so many more orders would all be allowed on any shard, and none be charged to its key. */
     public boolean isAmpleFor(int orders, FundsState state) {
-        return !OrderShares.isCounted(
-                bytes(state.places() + orders + 1L, state.notes() + orders + 1L), leastUnusedBytes);
+        return !ShareRule.isCounted(bytes(state.places() + orders + 1L, state.notes() + orders + 1L), leastUnusedBytes);
     }
 
     private Stream<Part> holdersOf(int shard) {

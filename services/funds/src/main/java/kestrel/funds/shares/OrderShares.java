@@ -8,18 +8,8 @@ import kestrel.state.LongArray;
 import kestrel.state.Memory;
 import kestrel.state.RecordTable;
 
-/**
- * Keeps one key from filling the table of orders, that of their notes, those of quoters and value limits, or the matching processes' room. The first half of each is open to all, and
- * costs no counting. An order beyond it is charged to its key, which may hold three for each place that is still free.
- * That would let a few keys fill it together, so the last part is shared out equally.
- */
+/** What each key has been charged for in orders, their notes, quoters and the matching processes' room, under the {@link ShareRule}. */
 public final class OrderShares {
-    private static final int HELD_PER_FREE = 3;
-
-    private static final int EQUAL_PART = 16;
-    /** So that keys which are issued later find their shares too. */
-    private static final int LEAST_KEYS = 256;
-
     private static final int ORDERS = 0;
     private static final int NOTES = 1;
 
@@ -33,11 +23,11 @@ public final class OrderShares {
     /** By key, how many quoters it has been charged for. Those stay for good. */
     private final RecordTable quoters;
 
-    private int keyCount = LEAST_KEYS;
-
+    private final ShareRule rule;
     private final Orders orders;
 
-    public OrderShares(Memory memory, Orders orders) {
+    public OrderShares(Memory memory, Orders orders, ShareRule rule) {
+        this.rule = rule;
         this.orders = orders;
         onShards = memory.newDerivedTable(NOTES + 1);
         keys = memory.addedIn(Rulebook.V0_3).newTable(NOTES + 1);
@@ -45,28 +35,17 @@ public final class OrderShares {
         quoters = memory.addedIn(Rulebook.V0_6).newTable(1);
     }
 
-    public void setKeyCount(int count) {
-        keyCount = Math.max(LEAST_KEYS, 2 * count);
-    }
-
-    public static boolean isCounted(long size, long limit) {
-        return size >= limit / 2;
-    }
-
     public boolean allowsOrder(long keyTag, int size, int limit) {
-        return !isCounted(size, limit) || allows(held(keyTag, ORDERS), size, limit);
+        return !ShareRule.isCounted(size, limit) || rule.allowsCharged(held(keyTag, ORDERS), size, limit);
     }
 
     public boolean allowsNote(long keyTag, int size, int limit) {
-        return !isCounted(size, limit) || allows(held(keyTag, NOTES), size, limit);
+        return !ShareRule.isCounted(size, limit) || rule.allowsCharged(held(keyTag, NOTES), size, limit);
     }
 
     public boolean allowsQuoter(long keyTag, int size, int limit) {
-        return !isCounted(size, limit) || allows(quoters.get(quoters.find(keyTag, 0), 0), size, limit);
-    }
-
-    public boolean allowsValueLimit(long held, int size, int limit) {
-        return !isCounted(size, limit) || allows(held, size, limit);
+        return !ShareRule.isCounted(size, limit)
+                || rule.allowsCharged(quoters.get(quoters.find(keyTag, 0), 0), size, limit);
     }
 
     public void chargeQuoter(long keyTag) {
@@ -75,7 +54,7 @@ public final class OrderShares {
 
     /** Of the matching process with these shards, where orders and notes share one room. */
     boolean allowsBytes(long keyTag, int[] shards, long bytes, long limit) {
-        if (!isCounted(bytes, limit)) {
+        if (!ShareRule.isCounted(bytes, limit)) {
             return true;
         }
         int key = keys.find(keyTag, 0);
@@ -83,15 +62,17 @@ public final class OrderShares {
         for (int shard : shards) {
             held += BookRoom.bytes(heldOn(shard, key, ORDERS), heldOn(shard, key, NOTES));
         }
-        return allows(held, bytes, limit);
+        return rule.allowsCharged(held, bytes, limit);
     }
 
     boolean allowsOrderOn(int shard, long keyTag, long size, long limit) {
-        return !isCounted(size, limit) || allows(heldOn(shard, keys.find(keyTag, 0), ORDERS), size, limit);
+        return !ShareRule.isCounted(size, limit)
+                || rule.allowsCharged(heldOn(shard, keys.find(keyTag, 0), ORDERS), size, limit);
     }
 
     boolean allowsNoteOn(int shard, long keyTag, long size, long limit) {
-        return !isCounted(size, limit) || allows(heldOn(shard, keys.find(keyTag, 0), NOTES), size, limit);
+        return !ShareRule.isCounted(size, limit)
+                || rule.allowsCharged(heldOn(shard, keys.find(keyTag, 0), NOTES), size, limit);
     }
 
     public void charge(int order, long keyTag, int shard, boolean noted) {
@@ -139,12 +120,5 @@ public final class OrderShares {
 
     private long held(long keyTag, int field) {
         return keys.get(keys.find(keyTag, 0), field);
-    }
-
-    boolean allows(long held, long size, long limit) {
-        long equalPart = limit / EQUAL_PART;
-        return size < limit - equalPart
-                ? held < HELD_PER_FREE * (limit - size)
-                : size < limit && held < Math.max(1, equalPart / keyCount);
     }
 }

@@ -83,7 +83,7 @@ Why Kestrel is as it is: each problem, the options tried, and the wrong guesses.
 | [The baseline](baseline.md), [its comparison](baseline-comparison.md), [the peers](peers.md) | What are the figures compared with? |
 | [Generating load](load.md) | How is a cluster timed without hiding its stalls? |
 | [Latency on one host](one-host-latency.md), [bursts](bursts.md), [cores](cores.md), [syncs](syncs.md) | Where does the latency go? |
-| [The highest rate](rate.md), [the state machines](state-machine-speed.md), [levels in pages](level-pages.md), [the book](fast-book.md), [flat tables](flat-tables.md), [tables outside the heap](off-heap-tables.md), [threads in funds](funds-threads.md), [the cost of funds](funds-cost.md) and [after it](matching-threads.md) | What limits the rate? |
+| [The highest rate](rate.md), [the state machines](state-machine-speed.md), [levels in pages](level-pages.md), [the book](fast-book.md), [flat tables](flat-tables.md), [tables outside the heap](off-heap-tables.md), [threads in funds](funds-threads.md), [the cost of funds](funds-cost.md), [one partition](one-partition.md) and [after it](matching-threads.md) | What limits the rate? |
 | [Settlement sees less](settlement-sees-less.md) | How does one thread settle for millions of requests a second? |
 | [Warming up](warm-up.md) | How is the first order as fast as the rest? |
 | [Lean loops](lean-loops.md) | What does a turn cost, and which packets and wake-ups can go? |

@@ -26,7 +26,15 @@ What 0.6.0 decided stays in its own tables (`legacy`) until its window has passe
 
 ## Figures
 
-@FIGURES
+Nanoseconds a request, and as a multiple of the same build's binary request. Idle, one run each, in batches of 100; of 1,000. *After* has steps 1 to 3, and undo.
+
+| | Leader before | After | Follower before | After |
+|---|---|---|---|---|
+| Binary | 410; 364 | 459; 407 | 315; 269 | 324; 273 |
+| WebSocket | 1,322; 1,248 (3.2; 3.4) | 967; 902 (2.1; 2.2) | 848; 781 | 619; 565 |
+| FIX, text of 21 characters | 2,292; 2,223 (5.6; 6.1) | 1,159; 1,089 (2.5; 2.7) | 1,473; 1,398 | 767; 698 |
+
+These runs are over before any receipt lapses, so they have the cost of the index's growth, and not that of dropping pages.
 
 Each step by itself, for FIX. Undo landed between the first two, and made every request about an eighth dearer.
 
@@ -59,4 +67,5 @@ and 48 for an ended one and its cancel, where it took 43 without the label.
 ## Wrong guesses
 
 - That the cost was the hash tables and the garbage. Those were two thirds of it. The rest is spread thinly: in the leader's profile for FIX, the ring's writes take 11%, its searches 5%, the longer codecs 10%, tracked orders 6%, fetching ahead 5% and fingerprints 2%.
-- That the floor above could be had in this Java. Each access to a table resolves a chunk, checks a bound and tests for undo, and the compiler runs out of its budget for inlining on this path, so that some one-line getters are real calls.
+- That the floor above could be had in this Java. Each access to a table resolves a chunk, checks a bound and tests for undo.
+- That the compiler's budget for inlining was to blame, since some one-line getters are real calls on this path. [Four other settings](one-partition.md#tried) changed nothing.

@@ -238,7 +238,8 @@ public final class Run implements AutoCloseable {
             return abandon(load.inFlight() + " requests still had no result when results stopped coming");
         }
         summary.add(load.summary());
-        if (elections != null) {
+        // A scenario may have counted those of its own faults.
+        if (elections != null && !summary.hasFigure("elections")) {
             elections.soFar().ifPresent(count -> figure("elections", count));
         }
         figure("generator_gc_ms", collectedMillis() - collectedBeforeMillis);

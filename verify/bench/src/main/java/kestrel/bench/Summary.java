@@ -81,6 +81,10 @@ public final class Summary {
         figures.put(name, value);
     }
 
+    boolean hasFigure(String name) {
+        return figures.containsKey(name);
+    }
+
     /** Merges the summary of traffic that ran at the same time. */
     public void add(Summary other) {
         sent += other.sent;

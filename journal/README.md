@@ -114,5 +114,6 @@ Why Kestrel is as it is: each problem, the options tried, and the wrong guesses.
 | [Unreleased work](unreleased-work.md) | How did stops, fee classes and the order log join 0.6.0, and what stayed in the history? |
 | [Buying by amount](buying-by-amount.md) | How does an order with no quantity pass through every reader, and why does a short level shrink? |
 | [Market history](market-history.md) | How does a page of candles take milliseconds, whatever the ledger's size, when any old trade can be reversed? |
+| [A quicker uncross](quick-uncross.md) | Where did the seconds of an uncross of a million orders go? |
 | [Assumptions](assumptions.md) | What does the code rely on in others? |
 | [Open findings](open-findings.md) | What is not explained yet? |

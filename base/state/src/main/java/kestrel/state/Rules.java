@@ -183,6 +183,11 @@ public final class Rules {
         return reach(Rulebook.V0_7);
     }
 
+    /** An uncross has larger pieces, and drops the index of its orders by account instead of taking each out. */
+    public boolean uncrossQuickly() {
+        return reach(Rulebook.V0_7);
+    }
+
     /** A market buy may have only an amount to spend. */
     public boolean buyByAmount() {
         return reach(Rulebook.V0_7);

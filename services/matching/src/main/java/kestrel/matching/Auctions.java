@@ -164,6 +164,9 @@ final class Auctions {
             switch (rules.endAtOverflow() ? overflows.check(terms.price()) : UncrossOverflows.Finding.ALL_FIT) {
                 case ALL_FIT -> {
                     phases.reportUncross(pair.id(), terms);
+                    if (rules.uncrossQuickly()) {
+                        overlap.abandon(pair.id());
+                    }
                     progress.set(PRICE, terms.price());
                     progress.set(STAGE, TRADING);
                     return true;

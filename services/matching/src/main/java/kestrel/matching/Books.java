@@ -190,13 +190,25 @@ final class Books {
 
     /** Has {@link #ownFront} and {@link #cameBefore} know of the order, for as long as it keeps its place. */
     void index(int order) {
-        if (!isIndexed(order)) {
-            IntPair.setHigh(orders, order, PLACE, traits(order) | INDEXED);
-            int ladder = Levels.ladder(pair(order), side(order));
-            own.add(order, account(order), ladder, rank(order));
-            if (firm(order) != 0) {
-                ofFirms.add(order, firm(order), ladder, rank(order));
+        int ladder = Levels.ladder(pair(order), side(order));
+        if (isIndexed(order)) {
+            if (!own.isAbandoned(order, ladder)) {
+                return;
             }
+            unindex(order);
+        }
+        IntPair.setHigh(orders, order, PLACE, traits(order) | INDEXED);
+        own.add(order, account(order), ladder, rank(order));
+        if (firm(order) != 0) {
+            ofFirms.add(order, firm(order), ladder, rank(order));
+        }
+    }
+
+    /** For a pair whose auction is over. Only {@link #cameBefore} still knows its orders, until they are indexed again. */
+    void abandonIndex(int pair) {
+        for (Side side : Side.values()) {
+            own.abandon(Levels.ladder(pair, side));
+            ofFirms.abandon(Levels.ladder(pair, side));
         }
     }
 

@@ -63,7 +63,12 @@ final class Overlap {
         }
     }
 
-    /** Orders that were taken in stay so until they leave the book, which spares an uncross from visiting them. */
+    /** Ahead of an uncross's trades, which then need not keep each account's orders sorted. */
+    void abandon(int pair) {
+        books.abandonIndex(pair);
+    }
+
+    /** After an uncross. The next auction takes in what it reaches afresh. */
     void clear(int pair) {
         for (Side side : Side.values()) {
             edges.set(Levels.ladder(pair, side), 0);

@@ -2,6 +2,7 @@ package kestrel.matching;
 
 import static kestrel.state.RecordTable.NONE;
 
+import kestrel.protocol.Rulebook;
 import kestrel.state.LongArray;
 import kestrel.state.Memory;
 import kestrel.state.RecordTable;
@@ -25,10 +26,14 @@ final class OwnOrders {
     private final LongArray arrivals;
     private final RecordTable roots;
 
+    /** By ladder, the last arrival before its heaps were {@link #abandon abandoned}. */
+    private final LongArray abandoned;
+
     OwnOrders(Memory memory) {
         nodes = memory.newArray(FIELDS);
         arrivals = memory.newArray();
         roots = memory.newTable(1);
+        abandoned = memory.addedIn(Rulebook.V0_7).newArray();
     }
 
     void add(int order, long account, int ladder, long rank) {
@@ -36,15 +41,30 @@ final class OwnOrders {
         nodes.set(order, ARRIVAL, arrivals.add(0, 1));
         nodes.set(order, PLACE, IntPair.of(NONE, 1));
         int root = roots.findOrInsert(account, ladder);
-        setRoot(root, merge((int) roots.get(root, 0), order));
+        setRoot(root, merge(unlessAbandoned((int) roots.get(root, 0), ladder), order));
+    }
+
+    /**
+     * Empties all of a ladder's heaps at once. Their orders keep their arrivals until they are removed, which then touches no other order.
+     * Taking the best off a heap costs a cache miss at each of its levels, which was three quarters of an uncross.
+     */
+    void abandon(int ladder) {
+        abandoned.set(ladder, arrivals.get(0));
+    }
+
+    /** For an order that has been added. */
+    boolean isAbandoned(int order, int ladder) {
+        return nodes.get(order, ARRIVAL) <= abandoned.get(ladder);
     }
 
     void remove(int order, long account, int ladder) {
+        if (isAbandoned(order, ladder)) {
+            removeAbandoned(order, account, ladder);
+            return;
+        }
         int parent = parent(order);
         int heir = merge(left(order), right(order));
-        for (int field = 0; field < FIELDS; field++) {
-            nodes.set(order, field, 0);
-        }
+        clear(order);
         if (parent == NONE) {
             setRoot(roots.find(account, ladder), heir);
             return;
@@ -57,7 +77,7 @@ final class OwnOrders {
 
     /** By price and then arrival. */
     int best(long account, int ladder) {
-        return (int) roots.get(roots.find(account, ladder), 0);
+        return unlessAbandoned((int) roots.get(roots.find(account, ladder), 0), ladder);
     }
 
     long rank(int order) {
@@ -72,6 +92,25 @@ final class OwnOrders {
     boolean isAhead(int order, int other) {
         int byRank = Long.compare(nodes.get(order, RANK), nodes.get(other, RANK));
         return byRank < 0 || (byRank == 0 && cameBefore(order, other));
+    }
+
+    /** An abandoned heap's row goes with its root, unless a new heap has taken it over. */
+    private void removeAbandoned(int order, long account, int ladder) {
+        int root = parent(order) == NONE ? roots.find(account, ladder) : NONE;
+        if (root != NONE && roots.get(root, 0) == order) {
+            roots.remove(root);
+        }
+        clear(order);
+    }
+
+    private int unlessAbandoned(int root, int ladder) {
+        return isAbandoned(root, ladder) ? NONE : root;
+    }
+
+    private void clear(int order) {
+        for (int field = 0; field < FIELDS; field++) {
+            nodes.set(order, field, 0);
+        }
     }
 
     private void setRoot(int root, int order) {

@@ -61,7 +61,7 @@ final class Uncross {
             if (budget.isSpent()) {
                 return false;
             }
-            budget.spend(WorkBudget.UNCROSS_TRADE);
+            budget.spendOnUncrossTrade();
             boolean bidIsEarlier = books.cameBefore(bid, ask);
             fill(pair, earlierOrder.read(bidIsEarlier ? bid : ask), laterOrder.read(bidIsEarlier ? ask : bid));
         }

@@ -19,9 +19,11 @@ public final class WorkBudget {
     static final int MAKER = 8;
     /** Each that a quote places, keeps or ends. */
     static final int LEVEL = 1;
-    /** Its pieces follow each other for seconds, so they are small: other shards' requests wait behind each in funds. */
-    static final int UNCROSS_TRADE = 128;
-    /** Each that enters. A cascade has small pieces for the same reason. */
+    /** Each piece needs a batch of its own, and other shards' requests wait behind it in funds (journal/quick-uncross.md). */
+    private static final int UNCROSS_TRADE = 32;
+
+    private static final int UNCROSS_TRADE_OF_0_6 = 128;
+    /** Each that enters. A cascade's pieces are small, since they may follow each other for seconds. */
     static final int STOP = 128;
 
     private static final int CHARGED_VISITS = 256;
@@ -41,6 +43,10 @@ public final class WorkBudget {
 
     void spend(int cost) {
         spent += cost;
+    }
+
+    void spendOnUncrossTrade() {
+        spend(rules.uncrossQuickly() ? UNCROSS_TRADE : UNCROSS_TRADE_OF_0_6);
     }
 
     long spent() {

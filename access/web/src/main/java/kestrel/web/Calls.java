@@ -205,12 +205,14 @@ final class Calls {
                 out.text("pair", markets.pair(order.pair()).name())
                         .word("side", order.side())
                         .word("reason", order.outcome());
-                Reports.writeOrder(
-                        new OrderState(
-                                order.label(), order.price(), order.total(), order.filled(), 0, order.stopPrice()),
-                        order.pair(),
-                        markets,
-                        out);
+                if (order.total() > 0 || order.filled() > 0 || !order.label().isEmpty()) {
+                    Reports.writeOrder(
+                            new OrderState(
+                                    order.label(), order.price(), order.total(), order.filled(), 0, order.stopPrice()),
+                            order.pair(),
+                            markets,
+                            out);
+                }
                 out.endObject();
             }
             out.endArray();

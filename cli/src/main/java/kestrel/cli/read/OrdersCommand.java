@@ -88,8 +88,12 @@ public final class OrdersCommand implements Runnable {
                 for (ClosedOrder order : page.rows()) {
                     out.number(owner).number(order.clientOrderId());
                     columns.pair(order.pair()).text(Words.of(order.side()));
-                    columns.priceAndQuantity(order.pair(), order.price(), order.total());
-                    columns.quantity(order.pair(), order.filled());
+                    if (order.total() == 0 && order.filled() == 0) {
+                        out.empty(3);
+                    } else {
+                        columns.priceAndQuantity(order.pair(), order.price(), order.total());
+                        columns.quantity(order.pair(), order.filled());
+                    }
                     out.text(Words.of(order.outcome())).number(order.timeMicros());
                     var _ = order.label().isEmpty() ? out.empty() : out.anyText(order.label());
                     columns.price(order.pair(), order.stopPrice()).endRow();

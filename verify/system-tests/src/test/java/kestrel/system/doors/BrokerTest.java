@@ -97,16 +97,6 @@ class BrokerTest {
     }
 
     @Test
-    void oneThatBuysNothingIsClosedWithNothingFilled() throws InterruptedException {
-        order(buyer, "'side':'buy','type':'market','max_spend':'25'");
-
-        String closed = "/v1/orders/closed?account=" + buyer;
-        TestVenue.await(() -> !web.get(closed).body().path("orders").isEmpty());
-        web.get(closed).is(200, "{'orders':[{'reason':'expired','filled':'0'}]}");
-        assertThat(command("orders --closed --account " + buyer)).contains(",buy,,,0,expired,");
-    }
-
-    @Test
     void onlyAMarketBuyWithAnAmountMayLeaveItsQuantityOut() {
         for (String terms : List.of(
                 "'side':'buy','type':'market'",

@@ -64,6 +64,9 @@ These are single runs on the idle host, of four failures each, with the 30 ms th
 
 The first failure was slow because [the detector](failure-detector.md) still remembered the silences from the start of the traffic. In the simulator a zone costs 3 to 6 ms beyond its election, so the rest of the 13 to 24 is work, and not waiting.
 
+A return costs more than it should. The suspect is the member that catches up: it is sent 8 MB at once, which takes the shared disk 14 ms.
+`daedd8e0` paces it at 200 MB a second while no commit waits for it. That has been neither timed nor tested, and is not in the product.
+
 ## Taking nothing back early
 
 A replica that was away, or over 200 ms behind, must keep up for 10 s before a stream prefers it again. It still stands in at once for one that fails.

@@ -20,3 +20,40 @@ State outside the tables had to be found by reading: counts by shard, the index 
 
 **When to undo.** The plan was to undo at the step down, and to apply the surviving entries again. Waiting for the cut is less work: a hand-over undoes nothing,
 a leader that is elected again undoes nothing, and no vote waits for an undo.
+
+**The bound.** A leader that is cut off from its followers still hears the gateways. At `undo_bytes` it stops deciding, and requests wait in its queue. Refusing them at once would have been simpler,
+but a follower's slow sync at a million requests a second would then refuse orders that used to go through. A full queue is still refused, as ever, and refusals are bounded by the clients' windows.
+
+## What it gains
+
+`chaos wrong-elections` at 300,000 a second and 2 million accounts, on an idle host of 32 cores, one run of 20 s. It deposed 191 leaders, and the checker found nothing.
+
+| | Median | Longest |
+|---|---|---|
+| From the end of its pause until a deposed leader could lead again | 4.7 ms | 15.1 ms |
+| The undo itself, 187 times | 0.15 ms | 3.5 ms |
+| The reload, before | | 3 to 7 s |
+
+## What it costs
+
+A plain request makes about nine records, of some 200 bytes together: 6.3 words, 0.9 inserts or removals, and the rest rows. At one store a cycle they would take about 10 ns.
+
+`verify/bench/time-machines default 50,300`, in nanoseconds of the leader's thread for a request, on the idle host, three runs:
+
+| Batches of | Before | With undo | Ratio |
+|---|---|---|---|
+| 50 | 459, 473, 475 | 533, 518, 537 | 1.15, 1.10, 1.14 |
+| 300 | 386, 405, 392 | 456, 452, 450 | 1.18, 1.12, 1.15 |
+
+Followers and shards only test a field, and their ratios were 1.00 to 1.04. At the peak of 300,000 a second the cost is 2% of one core. It does lower the highest rate of a partition, which that thread limits.
+
+| Tried | Result |
+|---|---|
+| Skipping a row that the entry has just saved or inserted, and saving one word where only one changes | Kept, and in the figures above. By itself it gained about a point on a busy host, which is within that host's noise |
+| A record that stays in one block of 16 KiB | Nothing. I had expected the cache to be the cost |
+| Copying rows with no loop | Nothing |
+| `copyMemory` for rows | 5 to 8 points worse |
+
+## What the tests found
+
+`WrongElectionsTest` found no fault in undo, but [one in hand-overs](bugs/slow-disk-kept-the-lead-after-bad-links.md). Its first fix changed nothing, and the test passed only because other changes had moved the seed's story. Running the fix on the failing commit showed that.

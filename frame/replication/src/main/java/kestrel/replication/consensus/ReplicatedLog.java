@@ -11,7 +11,16 @@ import kestrel.log.SnapshotHeader;
 import kestrel.protocol.Decoder;
 import kestrel.state.Invariant;
 
-/** A member's log, with what is known to be committed and the identity of each entry after that. */
+/**
+ * A member's log, with what is known to be committed and the identity of each entry after that.
+ *
+ * <p>Invariants, each checked where it could break:
+ *
+ * <ul>
+ *   <li>Stamps rise along the log.
+ *   <li>A committed entry is never dropped, and is the same in every member's log.
+ * </ul>
+ */
 public final class ReplicatedLog {
     private static final class Mark {
         long end;
@@ -133,9 +142,7 @@ public final class ReplicatedLog {
     public void dropAfter(long stamp) {
         int index = lastWhere(mark -> mark.stamp <= stamp);
         if (index < count - 1) {
-            count = index + 1;
-            log.truncate(new Cursor(last().end, last().chain));
-            onTruncated.accept(last().end);
+            keepOnly(index + 1);
         }
     }
 
@@ -187,14 +194,20 @@ public final class ReplicatedLog {
                     before = own;
                     continue;
                 }
-                count = index;
-                log.truncate(new Cursor(before.end, before.chain));
-                onTruncated.accept(before.end);
+                keepOnly(index);
             }
             append(entry.stamp(), entry.payload());
             before = last();
         }
         return true;
+    }
+
+    /** Durably cuts the log after so many marks, of which the first is the commit. */
+    private void keepOnly(int kept) {
+        Invariant.check(kept > 0, "a committed entry is never dropped");
+        count = kept;
+        log.truncate(new Cursor(last().end, last().chain));
+        onTruncated.accept(last().end);
     }
 
     private void mark(long stamp, Decoder payload, long end, int chain) {

@@ -54,6 +54,35 @@ Followers and shards only test a field, and their ratios were 1.00 to 1.04. At t
 | Copying rows with no loop | Nothing |
 | `copyMemory` for rows | 5 to 8 points worse |
 
+One run on the idle host had six builds take turns (commit `2c1beda4`), with batches of 150:
+
+| Build | ns | Ratio |
+|---|---|---|
+| Not recording | 424 | |
+| As it is | 482 | 1.13 |
+| Words left out, which is wrong | 466 | 1.09 |
+| Rows left out, which is wrong | 447 | 1.05 |
+| A straight path for rows of four fields | 462 | 1.09 |
+| Balances saved by the word, and not by the row | 462 | 1.09 |
+
+So rows are most of the cost. The last two are worth three more runs. They are not taken yet, since the follower, which runs none of this code, differed between these builds by up to 14%.
+
+## Hand-overs
+
+`chaos hand-overs` on the same host had gaps of 12.5 to 19.9 ms in six hand-overs. Traces gave these milliseconds from the old leader's last batch:
+
+| | To a member that has led, three times | To one that has not, twice |
+|---|---|---|
+| The successor is told to stand | 0.7 to 6.1 | 0.3, 6.0 |
+| It is elected | 3.6 to 9.3 | 4.1, 14.3 |
+| It decides | 5.6 to 11.4 | 8.4, 64.2 |
+| The first resent request arrives | 7.3 to 13.7 | 14.0, 71.1 |
+| That has committed | 18.3 to 20.5 | 29.1, 94.5 |
+
+The floor is a vote's sync, a resend and a commit: about 3 ms there. The waits of 6 ms were for a follower that syncs at leisure, so the old leader now waits only until it has sent its log.
+Applying eagerly during the vote was not built, since that step took a millisecond or less in four of the five. Two things are not explained: the 48 ms that the first successor took to apply its log, and 4 to 11 ms
+from the first resent request to its batch.
+
 ## What the tests found
 
 `WrongElectionsTest` found no fault in undo, but [one in hand-overs](bugs/slow-disk-kept-the-lead-after-bad-links.md). Its first fix changed nothing, and the test passed only because other changes had moved the seed's story. Running the fix on the failing commit showed that.

@@ -25,17 +25,22 @@ final class UndoCheck {
     static final String PASSED = " has the same bytes after its undo as after a reload";
 
     private final Replica<?> replica;
-    private final Program.Launch launch;
+    private final SimDisk disk;
+    private final long clusterId;
     private final Platform platform;
 
-    private UndoCheck(Replica<?> replica, Program.Launch launch, Platform platform) {
+    private UndoCheck(Replica<?> replica, SimDisk disk, long clusterId, Platform platform) {
         this.replica = replica;
-        this.launch = launch;
+        this.disk = disk;
+        this.clusterId = clusterId;
         this.platform = platform;
     }
 
     static void watch(Replica<?> replica, Program.Launch launch, Platform platform) {
-        replica.afterUndo(new UndoCheck(replica, launch, platform)::compare);
+        // Where the next release runs this one as its predecessor, the disk is of another class loader.
+        if (launch.disk() instanceof SimDisk disk) {
+            replica.afterUndo(new UndoCheck(replica, disk, launch.spec().id(), platform)::compare);
+        }
     }
 
     private void compare() {
@@ -60,9 +65,8 @@ final class UndoCheck {
     /** The snapshots are read from a copy of the disk, since a load deletes those that are damaged. */
     private @Nullable Restored<ReplicatedMachine> reload(String service) {
         SimDisk copy = new SimDisk(new SplittableRandom(0));
-        copy.restore(((SimDisk) launch.disk()).image());
-        Folder folder =
-                new Folder(copy, Store.snapshotPath(service), launch.spec().id());
+        copy.restore(disk.image());
+        Folder folder = new Folder(copy, Store.snapshotPath(service), clusterId);
         Restored<ReplicatedMachine> from = new Snapshots(folder, _ -> {}).loadNewest(replica::newMachine, _ -> {});
         if (from == null) {
             Memory memory = new Memory();

@@ -38,7 +38,8 @@ class UndoBoundTest extends FixScene {
     @ValueSource(ints = {0, 2000})
     void itStopsDecidingAtTheBoundAndNoOrderIsRefused(int moreMillis) {
         run(1000);
-        Machine leader = machines(Role.FUNDS).stream().filter(Machine::leads).findFirst().orElseThrow();
+        Machine leader =
+                machines(Role.FUNDS).stream().filter(Machine::leads).findFirst().orElseThrow();
         machines(Role.FUNDS).stream()
                 .filter(other -> !other.equals(leader))
                 .forEach(other -> world.network().cutBothWays(leader.host, other.host));
@@ -53,7 +54,10 @@ class UndoBoundTest extends FixScene {
         run(moreMillis);
         world.network().healAll();
         await(() -> trader.outstanding() == 0 && cluster.isLive());
-        assertThat(events).filteredOn(event -> event != Event.ACCEPTED).hasSize(ORDERS).containsOnly(Event.RESTING);
+        assertThat(events)
+                .filteredOn(event -> event != Event.ACCEPTED)
+                .hasSize(ORDERS)
+                .containsOnly(Event.RESTING);
         assertThat(leader.leads()).isEqualTo(moreMillis == 0);
     }
 

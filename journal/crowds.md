@@ -27,6 +27,7 @@ senders are probably half of it. Each of them also spends about 250 µs on a rec
 | WebSockets alone | p50 2.0 ms and p99 7.6, which misses the goal of 5 |
 | 18,000 connections, half of them WebSockets, on four gateways | p99 of 17 to 54 ms by second, with a lag of 194 ms in the senders. All were back 0.96 s after a kill |
 | 3 million a second for 8 s, over 10,000 connections | The venue answered 654,000 a second. The run timed out on the senders' backlog, so its recovery was not timed |
+| `chaos overload --rate 20000 --surge 30 --outage 5 --connections 6000 --shards 4`, on a crowded host | It answered 425,000 of 600,000 a second, and recovered 1.1 s after the surge. Two clients moved |
 
 100,000 connections were not run. These machines let a process open 20,000 files, and four gateways need 33,000 each once one is lost. The most was 30,000, from three generators on a crowded host.
 

@@ -47,6 +47,9 @@ A leader is paused for 3 s in every 10, at 300,000 a second on the idle host (`c
 
 In the simulator, where work takes no time, the loss of a zone with all three leaders of two partitions costs 34 ms (`LostZoneTest`). So about 12 ms of a real gap is the new leader's takeover and backlog.
 
+The memory as it is now has not been timed, and no calm run has lasted ten minutes. With 96 busy loops on 32 cores, at 300,000 a second, neither `57c47a06` nor 0.6.0 had an election in 30 s.
+Their p99 was 6.1 s against 4.1, in one run each, but the generator itself ran 4.7 and 4.1 s late. So that run does not show that a crowded host is no worse.
+
 ## A vote in one sync
 
 A vote replaced the file `term`: a sync of the file and one of its folder, at the candidate and then at the voter. It now overwrites one of two small files in place, and the candidate asks before it writes.

@@ -1,7 +1,7 @@
 # A flat FIX session, and a shorter store
 
 The target is a p99 of 10 ms at 300,000 requests a second through FIX alone, with text `ClOrdID`s. **It is still missed.** The rate is now answered, where it was not.
-[Earlier attempts](fast-text-apis.md) tuned the old design. This one changed what a session keeps and what it stores, while funds' side of a named request changed too.
+[Earlier attempts](fast-text-apis.md) tuned the old design. This one changed what a session keeps and what it stores, while [funds' side](flat-receipts.md) of a named request changed too.
 
 ## The problem
 
@@ -57,6 +57,8 @@ On the separate host, at 300,000 a second, for 15 s with 200,000 accounts:
 Short records are new kinds beside the old, and are written only under the rules of 0.7.0. So a store needs no conversion, and 0.6.0 can load every store until the upgrade is finalized.
 A venue of 0.6.0 with FIX traffic was rolled forward, back and forward again, finalized, and rolled once more, with 35 reconnections and no violation.
 
+A gap of 0.5 ms between a session's blocks, in place of 0.2, should halve the 20 bytes a request that blocks cost by themselves, by estimate. It has not been timed.
+
 ## Wrong guesses
 
 - I expected the parser and the renderer to matter most, since they are what a FIX engine is thought to spend its time on. Warm, they were 0.8 µs of a request together. The objects that survived collections, and the stored bytes, were what held the rate down.
@@ -67,5 +69,7 @@ A venue of 0.6.0 with FIX traffic was rolled forward, back and forward again, fi
 
 1. **The disk.** One device takes all processes' writes, and 590 MB a second is the most that it has been seen to take. Receipts keep funds' snapshots running at their full pace, and while nothing is trimmed every new segment is written twice.
    The kernel charged the archive's threads with five times the bytes that they copy. That may only be how it counts large pages, and is not explained.
-2. **The deciding thread.** A follower's machine was 55% busy at this rate, so the leader has little to spare for a burst of 3,000.
+2. **The deciding thread.** A follower's machine was 55% busy at this rate, so the leader has little to spare for a burst of 3,000, or for a host that takes cores away.
+   In a profile at 150,000 a second on a crowded host, the leader's took 2.3 µs a request and a follower's 1.6. Of the leader's, deciding was 50%, feedback 34% and the session stores 9%, mostly in cache misses.
+   That profile showed no cause for the last run above, so whether it was the host or a later change is not known.
 3. **A gateway still allocates** about 850 bytes a request, nearly all of it dead within the turn: texts, order states and one ticket. Under a backlog its pauses were 4 to 8 ms.

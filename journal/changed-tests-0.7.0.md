@@ -59,4 +59,3 @@ A model that wrote none of these changes read each against its earlier form. It 
 | `QuoteRulesTest`, `QuotePromisesTest` | A level whose lock is short must keep the lots that fit, where it had to be left out. |
 | Two cases of `FixCopiesTest` | They had parts of a mass cancel refused by the key's rate, which one that takes an order now passes. They first use up the allowance for those that find none. Their checks are unchanged. Not yet reviewed |
 | `ResentTest`'s upgrade from 0.5 | Its order is placed after going back to the old rules, and not before, since the new rules put it in tables that the old ones lack. Not yet reviewed |
-| The record of `bench` and `chaos`, through FIX, HTTP and WebSocket | Replaces and retried requests are recorded as marked `once`, as the venue takes them. So `overtaken` is allowed if a replace named the order, and required if that came too late ([why](bugs/bench-took-overtaken-for-a-violation.md)). Not yet reviewed |

@@ -1,4 +1,6 @@
-# The benchmark's record took a right `overtaken` for a violation
+# The benchmark's record takes a right `overtaken` for a violation
+
+**Open.** It is the benchmark's fault, and not the venue's.
 
 **Found** by `chaos random --door fix --rate 20000 --accounts 20000 --shards 2 --seconds 45 --seed 41`, on a crowded host. It ended with 304 violations, all like "was rejected as overtaken, but nothing had named it".
 
@@ -6,7 +8,7 @@
 The venue marks every request of FIX, HTTP and WebSocket [once](../../docs/controls.md#once), so it then rightly rejects the order as `overtaken`. But the sender recorded each request as it had made it, without the mark,
 and the checker allows that rejection only for a marked order that a marked request has named. By reading, 0.6.0's benchmark has the same fault.
 
-**Fix.** The record now has the mark on replaces, and on requests that are sent again, when they go through those APIs. The checker is unchanged. It now also holds such an order to never reaching the book after its replace was too late.
-The mark is left off the other requests because the checker keeps a row for each that has it, which at the peak is a gigabyte a minute.
+**Tried.** Commit `6e352642` put the mark on replaces, and on requests that are sent again. The command above then had 302 rejections and no violation, which confirms the cause.
+But `ChaosFaultsTest` failed with it after a gateway's death: the checker allows `not_received` for a marked request only if it has seen a retry, and the APIs' clients resend without recording that. So it was taken back.
 
-**Test.** None of its own: the case needs a replace to arrive between a shard's return and an order's retry. The command above was run again, with 302 rejections and no violation.
+**A fix** must record the mark and those resends together. To mark every request would cost the checker a row for each, which at the peak is about a gigabyte a minute.

@@ -54,7 +54,6 @@ final class Sender implements Agent, ReportListener {
     private final long pauseNanos;
     private final Retries retries = new Retries();
     private final Message message = new Message();
-    private final Request marked = new Request();
     private final List<WaitStatistics> hardships = new ArrayList<>(0);
     /** By client order id, wrapped: whether a cancel for that order has been sent. */
     private final long[] cancelled = new long[CANCEL_MEMORY / Long.SIZE];
@@ -228,14 +227,14 @@ final class Sender implements Agent, ReportListener {
             noteWhetherCancelled(memoryOf(request), request.action == Action.CANCEL);
         }
         inFlight++;
-        offerOrBlock(meter.sent(request, message.kind == Message.Kind.REUSE, dueNanos, nowNanos), false);
+        offerOrBlock(meter.sent(request, message.kind == Message.Kind.REUSE, dueNanos, nowNanos));
     }
 
     private void nextChore(Predicate<Request> source) {
         if (source.test(message.request)) {
             inFlight++;
             choresInFlight++;
-            offerOrBlock(Flight.CHORE, false);
+            offerOrBlock(Flight.CHORE);
         } else {
             chores = null;
         }
@@ -248,28 +247,18 @@ final class Sender implements Agent, ReportListener {
             meter.withdrawn(retry.flight, request.pair, nowNanos);
             end(retry.flight);
         } else {
-            offerOrBlock(Flight.refusedAgain(retry.flight), true);
+
+            offerOrBlock(Flight.refusedAgain(retry.flight));
         }
     }
 
     /** The record comes first, since an API's client may write to its socket as soon as it is offered a request. */
-    private void offerOrBlock(long flight, boolean isRetry) {
+    private void offerOrBlock(long flight) {
         if (witness != null) {
-            witness.sent(asTheVenueTakesIt(message.request, isRetry));
+            witness.sent(message.request);
         }
         messageFlight = flight;
         offer();
-    }
-
-    /**
-     * The text APIs mark every request once, so a refused order that a replace has missed is rejected when it is sent again. The checker
-     * keeps a row for each request so marked, and is therefore told only of those two kinds.
-     */
-    private Request asTheVenueTakesIt(Request request, boolean isRetry) {
-        boolean matters = isRetry || request.action == Action.REPLACE;
-        return matters && connections.of(request.account).marksOnce()
-                ? marked.copyFrom(request).withOnce()
-                : request;
     }
 
     /** Offers the request in {@link #message}, which stays there for as long as it is blocked. */

@@ -56,6 +56,5 @@ A model that wrote none of these changes read each against its earlier form. It 
 | `BadInputTest` | **Was weaker:** nothing asked for a page of an earlier history any more. `EndedHistoryTest` now does |
 | `OldClusterTest`, `PredecessorsTest`, `WatchMarkTest` | **Were weaker:** nothing showed that a key which may not open a restored venue leaves the old one paying. `PayoutTest` now does. Most other cases were about marks and notices, and of those that a venue keeps until `finalize`, only `WitnessUpgradeTest` is left |
 | The checker's rules for `overflow`, buying by amount and levels that are cut down | They agree with the manual. The `detail` of an expiry is not judged there |
-| `QuoteRulesTest`, `QuotePromisesTest` | A level whose lock is short must keep the lots that fit, where it had to be left out. |
-| Two cases of `FixCopiesTest` | They had parts of a mass cancel refused by the key's rate, which one that takes an order now passes. They first use up the allowance for those that find none. Their checks are unchanged. Not yet reviewed |
-| `ResentTest`'s upgrade from 0.5 | Its order is placed after going back to the old rules, and not before, since the new rules put it in tables that the old ones lack. Not yet reviewed |
+| `SilentLeaderTest`, `SilenceDetectorTest` | The first is stricter. The second follows the detector's shorter memory, and adds two cases |
+| `UndoCheck` | It skips a process whose disk is of another release's loader, where it crashed. It still sees this release's own |

@@ -203,3 +203,28 @@ an illness in the simulator can again meet a member that is marked out, and `Fix
 - Until clients hear of a new partition, the simulator lets its stamps be half a second early.
 - `LongWorkTest` lets ten large `fok` orders be on their way where it let three, and `GatheringTest` expects half as many messages. Both follow changes that the manual states.
 - `chaos add-partition` no longer runs with small segments; `add-partition-kills` does. With warm-up on, most of the latter's kills come before the copying has begun.
+
+## The check of release 0.7.0
+
+A model that wrote none of the product [listed the new promises](../docs/promises.md#new-in-070). It then ran a recorder and judge that share no code with it, and are not in this repository.
+They have clients of every API, a book of their own, and a namespace for each process, with kills, pauses, cuts, wrong clocks and damaged disks.
+For this release they learnt levels that are cut down, buying by amount, market history, faults of the order log, a rolling upgrade, and `stale`.
+A request may end as `stale` only if it is matched over a second after its sending, or raced a halt, and must if that is over a second after its acknowledgement. Both bounds allow 0.1 s for clocks.
+
+One host of 32 cores ran it all, at a load of 50 to 250, so the rates were low. Stops, fee classes, relisting, payouts through a witness, `overflow` and power loss were not judged.
+
+| Run | Commit | Seed | Faults | Recorded requests | Result |
+|---|---|---|---|---|---|
+| One partition | `8ff3a9d6` | 72001 | 8 | 24,047 | Passed, once the judge knew FIX's report of a level that is cut down |
+| Three partitions, and a restore | `8ff3a9d6` | 72002 | 7 | 12,092 | **[Every restore crashed](bugs/every-restore-crashed.md)** |
+| The same | With that fix | 72002 | 12 | 32,109 | Only the missing `filled`, below |
+| From 0.6.0's jars, back, forward and `finalize` | `8ff3a9d6` | 72003 | 17, and 33 restarts | 117,648 | One timer of 1 s fired while the recorder stood still for 1.7 s. The library of 0.6.0 gives no `short_lock` detail |
+| A standby, and a planned switch | With the fix | 72004 | 13 | 29,874 | Only `filled` |
+| 45 surplus connections | With the fix | 72005 | 13 | 32,752 | Only `filled`. The judge had also taken the audit's "found no violation, but is incomplete" for a violation |
+| `chaos wrong-elections --partitions 2` | With the fix | 72006 | 445 elections | 302,249 | Passed, with 138 undos |
+| Three partitions, mostly faults of leaders | With the fix | 72007 | 13 | 33,535 | Only `filled` |
+| A split, and a restore | With the fix | 72008 | 15 | 37,799 | Only `filled` |
+| One partition, market history and a restore | `b043aa5f` | 72009 | 10 | 33,898 | Passed |
+| Three partitions, market history and a restore | `efa679bc` | 72010 | 9 | 26,467 | Only `filled` |
+
+**The missing `filled`.** A buy by amount that bought nothing has none in the list of closed orders, where terms of zero mean that they are unknown. The manual now says so.

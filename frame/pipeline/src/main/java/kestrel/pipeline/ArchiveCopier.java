@@ -60,6 +60,9 @@ final class ArchiveCopier {
     private @Nullable Result failure;
     private int doubts;
     private long dueAt;
+    /** From when the pause before {@link #dueAt} may be cut short. The pause after a failure never is. */
+    private long mayHurryAt = Long.MAX_VALUE;
+
     private long visitAt;
     /** Until then, a shard copies only sealed segments, which its log is waiting to trim. */
     private long tailAt;
@@ -127,13 +130,20 @@ final class ArchiveCopier {
     }
 
     long step(long nowNanos, Log log) {
-        if (!busy && nowNanos >= dueAt) {
+        // The pause between copies only saves work, and must not keep a filling disk from being trimmed.
+        boolean hurries = nowNanos >= mayHurryAt && host.hasUsedHalfOfDisk() && hasSealedSegmentWaiting(log);
+        if (!busy && (nowNanos >= dueAt || hurries)) {
             dueAt = host.nextTick(nowNanos);
+            mayHurryAt = Long.MAX_VALUE;
             doubtIfNewlyClaimed();
             // A ledger that is still being filled in could be sent entries that it is about to replace.
             copyNext(log, !isLedger || store.hasWholeLog() ? plan(log, copiedUpTo(nowNanos, log)) : null);
         }
         return busy ? Agent.IDLE : dueAt;
+    }
+
+    private boolean hasSealedSegmentWaiting(Log log) {
+        return log.segments().starts().higher(archivedEnd() - 1) != null;
     }
 
     private long copiedUpTo(long nowNanos, Log log) {
@@ -157,13 +167,16 @@ final class ArchiveCopier {
             busy = false;
             take(result, doubts == doubtsBefore);
             asking.forEach(Runnable::run);
-            boolean isBehind = isLedger || log.segments().starts().higher(archivedEnd() - 1) != null;
+            boolean isBehind = isLedger || hasSealedSegmentWaiting(log);
             // Members that share an archive take turns by chance, and each finds most of its work done.
             long paceNanos = kind.paceNanos(archive);
             long pauseNanos = !(result instanceof Result.Stored)
                     ? RETRY_NANOS
                     : isBehind ? 0 : paceNanos / 2 + host.platform().random().nextLong(paceNanos / 2);
             dueAt = auditors.isEmpty() ? host.platform().nanos() + pauseNanos : 0;
+            if (result instanceof Result.Stored) {
+                mayHurryAt = host.nextTick(host.platform().nanos());
+            }
             if (kind == ArchiveKind.SHARD && result instanceof Result.Stored) {
                 tailAt = dueAt;
                 dueAt = 0;

@@ -96,8 +96,7 @@ final class Archiver {
     /** The log may be trimmed up to here. What only the older backup needs gives way to a filling disk. */
     long unneededBefore() {
         ArchivePolicy policy = policy();
-        boolean roomy =
-                !host.isShortOfDisk() && host.diskBytes() < host.tuning().get(Setting.DISK_BUDGET_BYTES) / 2;
+        boolean roomy = !host.isShortOfDisk() && !host.hasUsedHalfOfDisk();
         return policy == null ? 0 : Math.max(copier.archivedEnd(), roomy ? policy.sentFrom() : policy.heldFrom());
     }
 

@@ -219,6 +219,10 @@ public final class Host {
         return diskBytes;
     }
 
+    boolean hasUsedHalfOfDisk() {
+        return diskBytes() >= tuning().get(Setting.DISK_BUDGET_BYTES) / 2;
+    }
+
     /** As last measured. */
     boolean isPastItsShareOfDisk() {
         return DiskUse.isPastItsShare(diskBytes, nextSnapshotBytes, tuning());

@@ -52,7 +52,7 @@ A model that wrote none of these changes read each against its earlier form. It 
 | The split classes, `DegradationTest`, the checker's `Rules`, `UpgradeSteps`, `Auctioneer` | Their checks moved. None was found missing |
 | `FailoverTest`'s crowd | Stricter: each client must hear of both its orders, in order. It turns the tail off, to reach the same streams |
 | `PatienceTest` | Its class is gone, and `SilenceDetectorTest` has its cases |
-| `RivalsTest` | **Was weaker:** the later backup could be declined as contradicted with no cause. It now needs an unrecorded withdrawal from an account that the other venue has paid from |
+| `RivalsTest` | **Was weaker:** the later backup could be declined as contradicted with no cause. It now needs an unrecorded withdrawal from an account that the other venue has paid from. None of 141 seeds reached that case |
 | `BadInputTest` | **Was weaker:** nothing asked for a page of an earlier history any more. `EndedHistoryTest` now does |
 | `OldClusterTest`, `PredecessorsTest`, `WatchMarkTest` | **Were weaker:** nothing showed that a key which may not open a restored venue leaves the old one paying. `PayoutTest` now does. Most other cases were about marks and notices, and of those that a venue keeps until `finalize`, only `WitnessUpgradeTest` is left |
 | The checker's rules for `overflow`, buying by amount and levels that are cut down | They agree with the manual. The `detail` of an expiry is not judged there |

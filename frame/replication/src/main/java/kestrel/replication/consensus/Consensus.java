@@ -46,7 +46,7 @@ public final class Consensus {
     /** Whether the other follower suspects the leader, and this one has agreed since the last append. */
     private boolean hasSeconded;
 
-    /** While the lead is being handed over: to whom, and until when that member may take to sync the log. */
+    /** While the lead is being handed over: to whom, and until when that member may take to be sent the log. */
     private @Nullable FollowerFeed successor;
 
     private long handOverBy;
@@ -149,7 +149,7 @@ public final class Consensus {
     }
 
     /**
-     * Stops appending, and passes the lead to a follower once that holds the whole log. If the follower fails, an
+     * Stops appending, and passes the lead to a follower once that has been sent the whole log. If the follower fails, an
      * ordinary election follows. Returns false, having changed nothing, if no wanted follower is keeping up.
      */
     public boolean handOver(Predicate<String> wanted, long nowNanos) {
@@ -272,7 +272,7 @@ public final class Consensus {
                 // It stood only to give its log to a member that can serve.
                 handOver(_ -> true, nowNanos);
             }
-            return successor == null ? deadline : passLead(successor, current, nowNanos);
+            return successor == null ? deadline : passLead(leader, successor, nowNanos);
         }
         if (follower != null) {
             long syncAt = syncPace.flush(current.log, recovery != null, nowNanos);
@@ -339,9 +339,11 @@ public final class Consensus {
         timedCommit = current.commit();
     }
 
-    private long passLead(FollowerFeed to, ReplicatedLog current, long nowNanos) {
-        if (to.synced() < current.log.end() && nowNanos < handOverBy) {
-            return handOverBy;
+    /** The message follows the last entry on one link. A candidate needs no sync of its log, which then overlaps the vote. */
+    private long passLead(Leader leading, FollowerFeed to, long nowNanos) {
+        long sendAt = leading.replicate(nowNanos);
+        if (!to.hasBeenSentAll() && nowNanos < handOverBy) {
+            return Math.min(sendAt, handOverBy);
         }
         Link link = group.host.mesh().link(group.name(to.member));
         link.begin(MessageType.TAKE_OVER).varint(group.term());

@@ -90,6 +90,11 @@ final class FollowerFeed {
         return link.isOpen();
     }
 
+    /** On its present connection. */
+    boolean hasBeenSentAll() {
+        return hasAnswered() && next == log.log.end();
+    }
+
     boolean hasAnswered() {
         return heard && link.isOpen();
     }

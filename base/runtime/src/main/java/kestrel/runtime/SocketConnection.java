@@ -118,6 +118,7 @@ final class SocketConnection extends ChannelInboundHandlerAdapter implements Con
     private void write() {
         if (filling != null && loop.isDelivering()) {
             unwrittenBytes = 0;
+            kestrel.platform.Trial.count(0, 1);
             if (leastGapNanos > 0) {
                 pace();
             }

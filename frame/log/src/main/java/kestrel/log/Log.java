@@ -233,6 +233,8 @@ public final class Log {
             int startedIn = generation;
             writeWorker.submit(this::writeQueued, done -> {
                 if (startedIn == generation) {
+                    kestrel.platform.Trial.count(1, done.sync() ? 1 : 0);
+                    kestrel.platform.Trial.count(2, done.end() - stored);
                     stored = done.end();
                     durable = done.sync() ? done.end() : durable;
                 }

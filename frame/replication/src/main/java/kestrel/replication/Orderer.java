@@ -112,7 +112,8 @@ final class Orderer implements LogAuthor {
         if (machine.sources() == 0) {
             takeHandovers();
         }
-        while (log.log.end() - start < BYTES_PER_TURN && log.log.end() - log.commit() < MAX_UNCOMMITTED_BYTES) {
+        boolean held = kestrel.platform.Trial.on("align") && log.log.durable() < log.log.end() && log.commit() < log.log.end();
+        while (!held && log.log.end() - start < BYTES_PER_TURN && log.log.end() - log.commit() < MAX_UNCOMMITTED_BYTES) {
             int source = earliest();
             if (source < 0 || awaitsBacklog()) {
                 break;
@@ -303,7 +304,9 @@ final class Orderer implements LogAuthor {
         Cursor end = stream.entryEnd();
         entry.cursor(source, end.position() - state.feedback.position(source), end.chain());
         taken.add(stream.stamp());
-        BatchCopies.write(stream.entry(), stream.position(), end, next, entry, copies);
+        if (!kestrel.platform.Trial.on("bare")) {
+            BatchCopies.write(stream.entry(), stream.position(), end, next, entry, copies);
+        }
         sourceCount = Math.max(sourceCount, source + 1);
         int forked = SliceReader.forkedPartition(next.slice(0));
         if (forked != SliceReader.NO_FORK) {
@@ -356,7 +359,7 @@ final class Orderer implements LogAuthor {
                 now.stamp() != before.stamp() && source < now.batchStamps().size();
                 source++) {
             Asker asker = askers.get(source);
-            if (asker != null && !before.covers(now.batchStamps().get(source))) {
+            if (asker != null && !kestrel.platform.Trial.on("mute") && !before.covers(now.batchStamps().get(source))) {
                 sendReceipt(asker);
             }
         }

@@ -237,6 +237,7 @@ public final class Node implements Agent {
     @Override
     public long step(long nowNanos) {
         supersession.step(nowNanos);
+        kestrel.platform.Trial.save(mesh.self(), () -> role instanceof GuardedServices s && s.sources().stream().anyMatch(one -> one instanceof kestrel.replication.Replica<?> r && r.leads()));
         if (onLeft != null && (mayLeave.getAsBoolean() || nowNanos >= leaveByNanos)) {
             left = true;
             mesh.flush();

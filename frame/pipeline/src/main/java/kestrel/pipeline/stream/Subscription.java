@@ -181,6 +181,10 @@ final class Subscription {
         }
         long deadline = Agent.IDLE;
         long visible = source.visible();
+        if (active && link.peer().startsWith("order-") && spec.service().startsWith("funds-")) {
+            // Unsafe: the order log takes batches that have not committed.
+            visible = kestrel.platform.Trial.on("overlap") ? log.end() : Math.max(visible, position);
+        }
         Encoder entries = scratch.entries().clear();
         if (active && position < visible && !reading && sentBytes < grantedBytes) {
             if (link.unsentBytes() > LINK_BACKLOG_BYTES) {

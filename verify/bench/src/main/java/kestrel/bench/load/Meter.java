@@ -14,6 +14,7 @@ final class Meter {
     private final Summary summary = new Summary();
     private final Latency sendLag = summary.latency("send_lag");
     private final GapMeter gaps;
+    private final Latency[] trials = java.util.Arrays.stream(kestrel.platform.Trial.NAMES).map(name -> summary.latency("trial_" + name)).toArray(Latency[]::new);
     private final List<Latency> phases = new ArrayList<>();
     private long fromNanos = Long.MAX_VALUE;
     private long lastAnswerNanos;
@@ -133,6 +134,9 @@ final class Meter {
         long nanos = nowNanos - Flight.intendedNanos(flight);
         summary.result(Flight.is(flight, Flight.CANCELS), nanos);
         summary.timeline.result(Flight.intendedNanos(flight) - fromNanos, nanos);
+        if (kestrel.platform.Trial.isSettled(Flight.intendedNanos(flight))) {
+            trials[kestrel.platform.Trial.at(Flight.intendedNanos(flight))].record(nanos);
+        }
         if (Flight.phase(flight) != 0) {
             phases.get(Flight.phase(flight) - 1).record(nanos);
         }

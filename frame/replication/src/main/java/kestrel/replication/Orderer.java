@@ -68,6 +68,7 @@ final class Orderer implements LogAuthor {
     private final List<Long> taken = new ArrayList<>();
     private final Encoder copies = new Encoder();
     private int sourceCount;
+    private final ArrayDeque<long[]> unchecked = new ArrayDeque<>();
 
     /** By source whose backlog is awaited, until when. */
     private final Map<Integer, Long> backlogs = new HashMap<>();
@@ -118,8 +119,16 @@ final class Orderer implements LogAuthor {
             if (source < 0 || awaitsBacklog()) {
                 break;
             }
+            if (kestrel.platform.Trial.on("checked")) {
+                unchecked.add(new long[] {log.log.end(), source, sources.get(source).entryEnd().position()});
+            }
             order(source);
         }
+        while (!unchecked.isEmpty()
+                && sources.get((int) unchecked.getFirst()[1]).tip() >= unchecked.getFirst()[2]) {
+            unchecked.removeFirst();
+        }
+        leader.checkedEnd = unchecked.isEmpty() ? Long.MAX_VALUE : unchecked.getFirst()[0];
         if (leader.needsEntry()) {
             append(0, 0);
         }

@@ -182,8 +182,11 @@ final class Subscription {
         long deadline = Agent.IDLE;
         long visible = source.visible();
         if (active && link.peer().startsWith("order-") && spec.service().startsWith("funds-")) {
-            // Unsafe: the order log takes batches that have not committed.
-            visible = kestrel.platform.Trial.on("overlap") ? log.end() : Math.max(visible, position);
+            // Unsafe: the order log takes batches that have not committed. With "checked" it commits them only once they have.
+            if (position >= visible && toldTip != visible && kestrel.platform.Trial.on("checked")) {
+                send(scratch.entries().clear());
+            }
+            visible = kestrel.platform.Trial.on("overlap") || kestrel.platform.Trial.on("checked") ? log.end() : Math.max(visible, position);
         }
         Encoder entries = scratch.entries().clear();
         if (active && position < visible && !reading && sentBytes < grantedBytes) {

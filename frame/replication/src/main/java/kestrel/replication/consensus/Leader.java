@@ -126,7 +126,9 @@ public final class Leader {
                 .orElse("");
     }
 
-    void advanceCommit(long nowNanos) {
+    public long checkedEnd = Long.MAX_VALUE;
+
+    public void advanceCommit(long nowNanos) {
         if (log.log.end() != quietEnd) {
             quietEnd = log.log.end();
             quietSince = nowNanos;
@@ -137,6 +139,7 @@ public final class Leader {
         long second = membership.counts(feeds[1].member) ? feeds[1].synced() : 0;
         long onTwo = Math.max(Math.min(first, second), Math.min(own, Math.max(first, second)));
         // Raft's rule: earlier terms' entries commit only with one of this term.
+        onTwo = Math.min(onTwo, checkedEnd);
         if (onTwo > termStart) {
             log.commitTo(onTwo);
         }
@@ -151,7 +154,7 @@ public final class Leader {
     public long replicate(long nowNanos) {
         long deadline = Agent.IDLE;
         for (FollowerFeed feed : feeds) {
-            deadline = Math.min(deadline, feed.step(nowNanos, membership.counts(feed.member) ? log.log.durable() : 0));
+            deadline = Math.min(deadline, feed.step(nowNanos, membership.counts(feed.member) ? Math.min(checkedEnd, log.log.durable()) : 0));
         }
         return deadline;
     }

@@ -71,12 +71,15 @@ byte entryTerm[8];
 byte entryMembership[8];
 byte entryLog[8];
 
-/* Members. The term and vote are synced before they are acted on. */
+/* Members. The term and vote are synced before they are acted on, but for a candidate's asking. */
 byte role[3];
 byte term[3];
 byte vote[3];
 byte log[3];
 byte disk[3];
+
+/* With COUNTS_UNSYNCED_VOTE: the term that a leader's disk still has, plus one. */
+byte termBefore[3];
 
 /* Leader: its membership, its log when that last changed, and what each follower has ever said that it has synced. */
 byte current[3];
@@ -241,6 +244,10 @@ inline elect(c, v, t) {
     assert(t <= committedIn || isPrefix(committed, log[c])); /* A leader holds what earlier terms committed. */
     stepDown(c);
     stepDown(v);
+#ifdef COUNTS_UNSYNCED_VOTE
+    termBefore[c] = term[c] + 1;
+    termBefore[v] = 0;
+#endif
     term[c] = t;
     term[v] = t;
     vote[c] = c;
@@ -358,6 +365,8 @@ inline restart(m) {
     restarts = spend(restarts, RESTARTS);
     stepDown(m);
     forgetAnswer(m);
+    term[m] = (termBefore[m] > 0 && tailTerm(disk[m]) < term[m] && leaderOf[term[m]] == m -> termBefore[m] - 1 : term[m]);
+    termBefore[m] = 0;
     log[m] = disk[m];
     target[m] = 0;
     onOneWord[m] = false;
@@ -376,6 +385,17 @@ inline restart(m) {
         otherRestarted[i] = otherRestarted[i] || (heardFrom[i] != NOBODY && heardFrom[i] != m)
     }
 #endif
+}
+
+/* A candidate asks while it writes its own vote. So it may stop with its old term, and with a vote that nobody will count. */
+#define canAskInVain(c, v, t) (restarts < RESTARTS && canElect(c, v, t))
+
+inline askInVain(c, v, t) {
+    printf("step: %d votes for %d in term %d, whose own vote is not synced\n", v, c, t);
+    stepDown(v);
+    term[v] = t;
+    vote[v] = c;
+    restart(c)
 }
 
 /* The disk holds any log that the member could ever have had, or none, and its term file is gone. */
@@ -519,11 +539,9 @@ inline finishRecovery(m) {
 #define STEP(guard, action) :: d_step { guard -> action; skip }
 #define WITH_PHASE(m, p, to) \
     STEP(canChange(m) && (current[m] == ALL || memberOf(current[m]) == p) && mayFollow(to, phaseOf(current[m])), change(m, p, to))
+#define WITH_VOTE(m, p, t) STEP(canElect(m, p, t), elect(m, p, t)) STEP(canAskInVain(m, p, t), askInVain(m, p, t))
 #define WITH_PEER(m, p) \
-    STEP(canElect(m, p, 1), elect(m, p, 1)) \
-    STEP(canElect(m, p, 2), elect(m, p, 2)) \
-    STEP(canElect(m, p, 3), elect(m, p, 3)) \
-    STEP(canElect(m, p, 4), elect(m, p, 4)) \
+    WITH_VOTE(m, p, 1) WITH_VOTE(m, p, 2) WITH_VOTE(m, p, 3) WITH_VOTE(m, p, 4) \
     WITH_PHASE(m, p, ALL) WITH_PHASE(m, p, LEAVING) WITH_PHASE(m, p, OUT) WITH_PHASE(m, p, JOINING) WITH_PHASE(m, p, MAINTENANCE) \
     STEP(canHandOver(m), handOver(m, p)) \
     STEP(!recovered(m), hearFirst(m, p)) \

@@ -13,6 +13,8 @@ import kestrel.pipeline.Host;
 import kestrel.pipeline.Store;
 import kestrel.pipeline.health.Condition;
 import kestrel.pipeline.health.Health;
+import kestrel.pipeline.health.Vital;
+import kestrel.pipeline.health.Vitals;
 import kestrel.pipeline.mesh.Leaders;
 import kestrel.pipeline.mesh.Mesh;
 import kestrel.pipeline.mesh.MessageType;
@@ -183,6 +185,10 @@ public abstract sealed class Replica<A extends LogAuthor> implements Source, Sto
     /** Its partition's number, or {@link ClusterSpec#ORDER}. */
     public int partition() {
         return group.partition;
+    }
+
+    public void reportElections(Vitals out) {
+        out.add(Vital.FUNDS_ELECTIONS_TOTAL, store.service(), group.term() - site.firstTerm());
     }
 
     /** Runs the machine. */

@@ -18,6 +18,8 @@ import java.util.stream.Stream;
 import kestrel.pipeline.health.Inspector;
 import kestrel.pipeline.health.ProcessStatus;
 import kestrel.pipeline.health.ServiceStatus;
+import kestrel.pipeline.health.Vital;
+import kestrel.pipeline.health.Vitals;
 import kestrel.pipeline.mesh.MessageType;
 import kestrel.pipeline.spec.ProcessSpec;
 import kestrel.pipeline.spec.Role;
@@ -231,6 +233,15 @@ public final class Cluster implements AutoCloseable {
                         .anyMatch(known -> !known.isEmpty()
                                 && !known.equals(process.address().toString())))
                 .toList();
+    }
+
+    /** By replicated log, how many elections it has had. One whose members do not say in time is left out. */
+    public Map<String, Long> elections(Duration patience) {
+        Set<String> members =
+                ask(folder.members(Role.FUNDS), patience).statuses().keySet();
+        return call(members, MessageType.VITALS, new Encoder(), Vitals::read, patience).stream()
+                .flatMap(vitals -> vitals.all(Vital.FUNDS_ELECTIONS_TOTAL).stream())
+                .collect(Collectors.toMap(Vitals.Reading::label, Vitals.Reading::value, Math::max));
     }
 
     private <T> List<T> callMembers(

@@ -168,6 +168,7 @@ final class Services implements Agent {
         HostVitals.report(host, disk, out);
         if (replica != null) {
             out.add(Vital.FUNDS_LEADER, replica.store().service(), replica.leads());
+            replica.reportElections(out);
             HostVitals.reportDenials(host, out);
             if (replica.partition() == 0) {
                 replica.siteStatus().report(out);

@@ -33,6 +33,7 @@ import kestrel.runtime.Futures;
 import kestrel.witness.ClientRecorder;
 import kestrel.witness.Closing;
 import kestrel.witness.Terms;
+import org.jspecify.annotations.Nullable;
 
 /** One run of checked traffic on a cluster: {@link #start}, a time of waiting or faults, then {@link #finish}. */
 public final class Run implements AutoCloseable {
@@ -54,6 +55,7 @@ public final class Run implements AutoCloseable {
     private long reportedNanos;
     private long reportedResults;
     private boolean isCutShort;
+    private @Nullable ElectionCount elections;
 
     public Run(Target target, Settings settings) {
         this.target = target;
@@ -130,6 +132,7 @@ public final class Run implements AutoCloseable {
         }
         pass(Duration.ofNanos(measureFromNanos - System.nanoTime()));
         collectedBeforeMillis = collectedMillis();
+        elections = new ElectionCount(target);
     }
 
     /** Sends for exactly this long after the warm-up. */
@@ -205,6 +208,9 @@ public final class Run implements AutoCloseable {
             return abandon(load.inFlight() + " requests still had no result when results stopped coming");
         }
         summary.add(load.summary());
+        if (elections != null) {
+            elections.soFar().ifPresent(count -> figure("elections", count));
+        }
         figure("generator_gc_ms", collectedMillis() - collectedBeforeMillis);
         Latency result = summary.latency("result");
         Progress.say(String.format(

@@ -50,7 +50,8 @@ public enum Vital {
     STANDBY_READY("", "Whether the standby site could be promoted, and trade."),
     WITNESS_REACHED("", "Whether this funds member can read the two sites' witness."),
     SITE_LIVE("", "Whether this funds member's site runs the venue, and is neither a standby nor superseded."),
-    PAYOUT_LOG_REACHED("", "Whether this funds leader can record withdrawals in the venue's witness.");
+    PAYOUT_LOG_REACHED("", "Whether this funds leader can record withdrawals in the venue's witness."),
+    FUNDS_ELECTIONS_TOTAL("service", "Elections in this member's group at this site, hand-overs included.");
 
     private final String label;
     private final String help;

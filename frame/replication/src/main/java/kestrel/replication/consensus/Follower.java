@@ -53,6 +53,14 @@ final class Follower {
 
     /** The rest of an append, after its term. See {@link FollowerFeed}. */
     void onAppend(Decoder message) {
+        long gap = group.host.platform().nanos() - heardAt;
+        if (heardAt != 0 && gap > 5_000_000 && System.getenv("SILENCES") != null && group.timeoutNanos == 120_000_000) {
+            try {
+                java.nio.file.Files.writeString(java.nio.file.Path.of(System.getenv("SILENCES")), System.currentTimeMillis() + " " + group.self + " " + gap / 1000 + "\n", java.nio.file.StandardOpenOption.CREATE, java.nio.file.StandardOpenOption.APPEND);
+            } catch (java.io.IOException e) {
+                throw new java.io.UncheckedIOException(e);
+            }
+        }
         heardAt = group.host.platform().nanos();
         owesReply = true;
         round = message.varint();

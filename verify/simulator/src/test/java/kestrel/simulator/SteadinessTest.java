@@ -5,11 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.Supplier;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Machines that stand still for 25 ms twice a second, which is too little to be found degraded or silent. */
+@Tag("slow")
 class SteadinessTest {
     private final Floor floor = new Floor(1);
     private final Machine first = floor.leader();

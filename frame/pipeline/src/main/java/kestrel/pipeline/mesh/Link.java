@@ -54,6 +54,7 @@ public final class Link {
     private boolean heard;
     private boolean sent;
     private int generation;
+    private long framesHeard;
     private long heardAt;
     private long sentAt;
     private long redialAt;
@@ -104,6 +105,11 @@ public final class Link {
     /** How long the peer has said nothing, to within a tick of the mesh. An idle peer still pings. */
     public long silentNanos(long nowNanos) {
         return heard ? 0 : nowNanos - heardAt;
+    }
+
+    /** Rises with everything that the peer sends. */
+    public long framesHeard() {
+        return framesHeard;
     }
 
     public long unsentBytes() {
@@ -313,6 +319,7 @@ public final class Link {
         @Override
         public void onFrame(byte[] bytes, int offset, int length) {
             heard = true;
+            framesHeard++;
             if (open) {
                 deliver(bytes, offset, length);
             } else if (handshake != null && connection != null) {

@@ -93,6 +93,7 @@ public final class Consensus {
         on(MessageType.APPENDED, this::onAppended);
         mesh.onLinkChange(link -> {
             if (follower != null && follower.link.equals(link)) {
+                group.leaderWatch.onDisconnected(follower.member);
                 follower = null;
             }
             if (recovery != null && link.isOpen() && group.isPeer(link)) {
@@ -246,7 +247,7 @@ public final class Consensus {
         if (current.log.end() == 0) {
             group.setRefilling(true);
         }
-        long deadline = group.leaderWatch.step(nowNanos);
+        long deadline = group.leaderWatch.step(follower == null ? Group.NOBODY : follower.member, nowNanos);
         boolean suspects = follower != null && (hasSeconded || group.leaderWatch.suspects(follower.member, nowNanos));
         if (follower != null && suspects && nowNanos - follower.heardAt() >= group.timeoutNanos) {
             follower = null;
@@ -410,7 +411,6 @@ public final class Consensus {
     private void onAppend(Link from, Decoder message) {
         int member = group.indexOf(from);
         long term = message.varint();
-        group.leaderWatch.onAppend(member, term, group.host.platform().nanos());
         if (from.serial() < recoveredOn[member]) {
             // The later link may have been that of a replaced machine. A sender that still lives then dials again.
             group.host.mesh().hangUpOn(from.peer());
@@ -432,9 +432,8 @@ public final class Consensus {
         }
         election.standDown(0);
         hasSeconded = false;
-        // A new term has just been synced, which is no silence of the leader's.
         long now = group.host.platform().nanos();
-        group.leaderWatch.expect(member, from, now);
+        group.leaderWatch.onAppend(member, from, term, now);
         follower.onAppend(message, now);
     }
 

@@ -80,7 +80,6 @@ public final class Group {
         names = host.mesh().spec().members(partition);
         self = names.indexOf(host.mesh().self());
         timeoutNanos = host.tuning().nanos(Setting.FAILURE_TIMEOUT_MS);
-        leaderWatch = new LeaderWatch(timeoutNanos);
         Arrays.fill(penalties, LeaderPenalty.NONE);
         quietSince = host.platform().nanos();
         for (int index = 0; index < names.size(); index++) {
@@ -88,6 +87,7 @@ public final class Group {
                 peers.add(new Peer(index, host.mesh().link(names.get(index))));
             }
         }
+        leaderWatch = new LeaderWatch(peers, timeoutNanos);
         logFolder = host.folder(Store.logPath(ServiceNames.funds(partition)));
         refilling = logFolder.disk().exists(logFolder.file(REFILLING_FILE));
 

@@ -1,30 +1,46 @@
 package kestrel.replication.consensus;
 
-import java.util.Arrays;
+import java.util.List;
 import kestrel.pipeline.mesh.Link;
-import kestrel.pipeline.spec.ClusterSpec;
 import kestrel.platform.Agent;
 import kestrel.platform.SilenceDetector;
 import kestrel.protocol.Rulebook;
 
 /**
- * A member's watch for a silent leader, with a {@link SilenceDetector} for each member that may lead. Suspicion only starts a
- * pre-vote. Leases, marking out and all else go by the whole failure timeout, which is never shortened.
+ * A member's watch for a silent leader, with a {@link SilenceDetector} for each other member. Suspicion only starts a pre-vote.
+ * Stepping down, marking out and all else go by the whole failure timeout. See journal/failure-detector.md.
  */
 final class LeaderWatch {
     /** Of its own threshold. Two followers never hear the leader at quite the same moments. */
     private static final double SECONDING_SHARE = 2.0 / 3;
 
+    /** An operator who raises the timeout does so to ride out long pauses, which even a steady leader may have. */
+    private static final long MOST_SAVED_NANOS = 90_000_000;
+
+    private static final class Watched {
+        final Group.Peer peer;
+        final SilenceDetector detector;
+        /** Of its last append. */
+        long term;
+
+        long framesHeard;
+
+        Watched(Group.Peer peer, SilenceDetector detector) {
+            this.peer = peer;
+            this.detector = detector;
+        }
+    }
+
     private final long timeoutNanos;
     private final long leastNanos;
-    private final SilenceDetector[] detectors = new SilenceDetector[ClusterSpec.MEMBERS];
-    /** For each member, the term of its last append. */
-    private final long[] terms = new long[ClusterSpec.MEMBERS];
+    private final Watched[] watched;
 
-    LeaderWatch(long timeoutNanos) {
+    LeaderWatch(List<Group.Peer> peers, long timeoutNanos) {
         this.timeoutNanos = timeoutNanos;
-        leastNanos = timeoutNanos;
-        Arrays.setAll(detectors, _ -> new SilenceDetector(leastNanos, timeoutNanos));
+        leastNanos = Math.max(timeoutNanos / 4, timeoutNanos - MOST_SAVED_NANOS);
+        watched = peers.stream()
+                .map(peer -> new Watched(peer, new SilenceDetector(leastNanos, timeoutNanos)))
+                .toArray(Watched[]::new);
     }
 
     /** How often an idle leader sends. */
@@ -32,64 +48,83 @@ final class LeaderWatch {
         return Math.min(timeoutNanos / 6, leastNanos / 3);
     }
 
-    /** Any append, even of a term that is over, since that shows how long a leader which was given up on had been late. */
-    void onAppend(int member, long term, long nowNanos) {
-        SilenceDetector detector = detectors[member];
-        if (term != terms[member]) {
-            terms[member] = term;
-            detector.forget();
-            // The load follows the lead, and its code may be cold.
-            detector.allowForNoise(nowNanos);
-            return;
+    /** The sender leads this term, and owes another append. */
+    void onAppend(int member, Link link, long term, long nowNanos) {
+        Watched leader = of(member);
+        // A new leader takes on the load, perhaps with cold code. One of 0.6.0 must load its state again if it is
+        // deposed.
+        if (term != leader.term || !link.peerKnows(Rulebook.V0_7)) {
+            leader.detector.allowForNoise(nowNanos);
         }
-        boolean wasSuspect = detector.isSuspect(nowNanos);
-        detector.onHeard(nowNanos);
-        if (wasSuspect) {
-            // On a crowded host the next leader will be as late.
-            long sharedNanos = Math.min(detector.thresholdNanos(nowNanos), 2 * timeoutNanos);
-            Arrays.stream(detectors).forEach(each -> each.allowFor(sharedNanos, nowNanos));
+        if (term != leader.term) {
+            leader.term = term;
+            leader.detector.forget();
         }
+        onHeard(leader, nowNanos);
+        leader.detector.expect(nowNanos);
     }
 
-    /** Follows {@link #onAppend} if the sender is the leader, which then owes another. */
-    void expect(int member, Link link, long nowNanos) {
-        if (!link.peerKnows(Rulebook.V0_7)) {
-            // Such a release sends less often, and must load its state again if it is deposed.
-            detectors[member].allowForNoise(nowNanos);
-        }
-        detectors[member].expect(nowNanos);
+    /** The time until that member is heard again says nothing of its noise. */
+    void onDisconnected(int member) {
+        of(member).detector.forget();
     }
 
-    /** Call it in each turn. Returns when the next is due. */
-    long step(long nowNanos) {
+    /**
+     * Call it in each turn. Returns when the next is due.
+     *
+     * @param leader the member that this one follows, or {@link Group#NOBODY}
+     */
+    long step(int leader, long nowNanos) {
         long deadline = Agent.IDLE;
-        for (SilenceDetector detector : detectors) {
-            if (!detector.isSuspect(nowNanos)) {
-                deadline = Math.min(deadline, detector.nextLookNanos());
+        for (Watched one : watched) {
+            long framesHeard = one.peer.link().framesHeard();
+            // A leader that was only late learns that it is deposed before it sends another append.
+            if (framesHeard != one.framesHeard && one.peer.index() != leader) {
+                onHeard(one, nowNanos);
+            }
+            one.framesHeard = framesHeard;
+            if (!one.detector.isSuspect(nowNanos)) {
+                deadline = Math.min(deadline, one.detector.nextLookNanos());
             }
         }
         return deadline;
     }
 
     boolean suspects(int member, long nowNanos) {
-        return detectors[member].isSuspect(nowNanos);
+        return of(member).detector.isSuspect(nowNanos);
     }
 
     /** Whether it has been silent for long enough to agree with another follower that suspects it. */
     boolean seconds(int member, long nowNanos) {
-        return detectors[member].isSilentFor(SECONDING_SHARE, nowNanos);
+        return of(member).detector.isSilentFor(SECONDING_SHARE, nowNanos);
     }
 
     long thresholdNanos(int member, long nowNanos) {
-        return detectors[member].thresholdNanos(nowNanos);
+        return of(member).detector.thresholdNanos(nowNanos);
     }
 
     /** The failure timeout, or more while members have been later than that and still alive. */
     long patienceNanos(long nowNanos) {
         long nanos = timeoutNanos;
-        for (SilenceDetector detector : detectors) {
-            nanos = Math.max(nanos, detector.thresholdNanos(nowNanos));
+        for (Watched one : watched) {
+            nanos = Math.max(nanos, one.detector.thresholdNanos(nowNanos));
         }
         return nanos;
+    }
+
+    private void onHeard(Watched sender, long nowNanos) {
+        boolean wasSuspect = sender.detector.isSuspect(nowNanos);
+        sender.detector.onHeard(nowNanos);
+        if (wasSuspect) {
+            // On a crowded host the next leader will be as late.
+            long sharedNanos = Math.min(sender.detector.thresholdNanos(nowNanos), 2 * timeoutNanos);
+            for (Watched one : watched) {
+                one.detector.allowFor(sharedNanos, nowNanos);
+            }
+        }
+    }
+
+    private Watched of(int member) {
+        return watched[watched[0].peer.index() == member ? 0 : 1];
     }
 }

@@ -454,6 +454,9 @@ public final class Consensus {
     }
 
     private void leaveTerm() {
+        if (follower != null) {
+            group.trace("E" + (group.host.platform().nanos() - follower.heardAt()) / 1_000_000);
+        }
         stepDown("there is a later term");
         follower = null;
     }

@@ -57,6 +57,9 @@ final class Follower {
 
     /** The rest of an append, after its term. See {@link FollowerFeed}. */
     void onAppend(Decoder message, long nowNanos) {
+        if (heardAt != 0 && nowNanos - heardAt > 14_000_000) {
+            group.trace("s" + (nowNanos - heardAt) / 1_000_000);
+        }
         heardAt = nowNanos;
         owesReply = true;
         round = message.varint();

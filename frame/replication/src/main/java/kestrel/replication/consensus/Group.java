@@ -249,6 +249,16 @@ public final class Group {
         RecordFile.replace(host.folder(""), TERM_FILE, incarnations.write(out.signed(skewMicros)));
     }
 
+    void trace(String what) {
+        if (System.getenv("SILENCES") != null && timeoutNanos == 120_000_000) {
+            try {
+                java.nio.file.Files.writeString(java.nio.file.Path.of(System.getenv("SILENCES")), System.currentTimeMillis() + " " + self + " " + what + "\n", java.nio.file.StandardOpenOption.CREATE, java.nio.file.StandardOpenOption.APPEND);
+            } catch (java.io.IOException e) {
+                throw new java.io.UncheckedIOException(e);
+            }
+        }
+    }
+
     public void note(String message) {
         host.platform().note(message);
     }

@@ -23,6 +23,14 @@ final class FollowerFeed {
     /** A follower at leisure hears of a commit with the next entries, if they come within this. */
     private static final long LEISURELY_NEWS_NANOS = 2_000_000;
 
+    private static final long FAR_BEHIND_BYTES = 1 << 20;
+
+    /**
+     * 200 MB a second, about three times the most that a partition logs. A whole window at once would hold up the appends and syncs
+     * that commits wait for, on the leader's link and on any disk that members share.
+     */
+    private static final long CATCH_UP_NANOS_PER_BYTE = 5;
+
     final int member;
     private final Group group;
     private final Link link;
@@ -42,6 +50,7 @@ final class FollowerFeed {
     private long toldCommit;
     private long toldDurable;
     private long sentAt;
+    private long pacedUntil = Long.MIN_VALUE;
 
     private long synced;
     private long countedAt;
@@ -116,8 +125,11 @@ final class FollowerFeed {
         }
     }
 
-    /** {@code sharedDurable} is how far the leader has synced, or zero if this follower does not count. */
-    long step(long nowNanos, long sharedDurable) {
+    /**
+     * @param sharedDurable how far the leader has synced, or zero if this follower does not count
+     * @param isSpare whether the other follower keeps up, so that no commit waits for this one
+     */
+    long step(long nowNanos, long sharedDurable, boolean isSpare) {
         if (!link.isOpen()) {
             return Agent.IDLE;
         }
@@ -129,7 +141,15 @@ final class FollowerFeed {
             restart(log.commitCursor());
             windowStart = next;
         }
-        Block block = next < log.log.end() && next - windowStart < windowBytes ? nextBlock(nowNanos) : null;
+        boolean isPaced = isSpare && log.commit() - next > FAR_BEHIND_BYTES;
+        boolean hasMore = next < log.log.end() && next - windowStart < windowBytes;
+        if (isPaced && hasMore && nowNanos < pacedUntil) {
+            return pacedUntil;
+        }
+        Block block = hasMore ? nextBlock(nowNanos) : null;
+        if (isPaced && block != null) {
+            pacedUntil = nowNanos + (block.end() - next) * CATCH_UP_NANOS_PER_BYTE;
+        }
         if (block != null || nowNanos >= dueNanos(sharedDurable)) {
             send(nowNanos, sharedDurable, block);
         }

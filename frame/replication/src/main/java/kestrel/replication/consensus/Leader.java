@@ -150,8 +150,9 @@ public final class Leader {
 
     public long replicate(long nowNanos) {
         long deadline = Agent.IDLE;
-        for (FollowerFeed feed : feeds) {
-            deadline = Math.min(deadline, feed.step(nowNanos, membership.counts(feed.member) ? log.log.durable() : 0));
+        for (int i = 0; i < feeds.length; i++) {
+            long sharedDurable = membership.counts(feeds[i].member) ? log.log.durable() : 0;
+            deadline = Math.min(deadline, feeds[i].step(nowNanos, sharedDurable, isKeepingUp(feeds[1 - i], nowNanos)));
         }
         return deadline;
     }

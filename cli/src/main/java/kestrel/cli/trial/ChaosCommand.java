@@ -30,7 +30,7 @@ public final class ChaosCommand implements Runnable {
     @Option(
             names = "--seconds",
             paramLabel = "S",
-            description = "How long random, long-run and labelled-flood go on. Default: 60.")
+            description = "How long random, long-run, labelled-flood and each kind of silent-failures go on. Default: 60.")
     double seconds = 60;
 
     @Option(names = "--outage", paramLabel = "S", description = "How long a victim stays away. Default: 2.")

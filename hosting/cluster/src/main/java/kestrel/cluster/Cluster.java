@@ -18,6 +18,7 @@ import java.util.stream.Stream;
 import kestrel.pipeline.health.Inspector;
 import kestrel.pipeline.health.ProcessStatus;
 import kestrel.pipeline.health.ServiceStatus;
+import kestrel.pipeline.health.Vitals;
 import kestrel.pipeline.mesh.MessageType;
 import kestrel.pipeline.spec.ProcessSpec;
 import kestrel.pipeline.spec.Role;
@@ -203,6 +204,11 @@ public final class Cluster implements AutoCloseable {
     /** As far as these processes tell: by name, the pairs in an auction, each with the end of its breaker's pause or zero. */
     public Map<String, Long> auctions(Collection<String> names) {
         return loop.await(loop.call(() -> probe.auctions(folder.members(), names, STATUS_PATIENCE.toNanos())));
+    }
+
+    /** Of those processes that answer promptly. */
+    public List<Vitals> vitals(Collection<String> names) {
+        return loop.await(loop.call(() -> probe.vitals(folder.members(), names, STATUS_PATIENCE.toNanos())));
     }
 
     /** Empty if no funds member answers. */

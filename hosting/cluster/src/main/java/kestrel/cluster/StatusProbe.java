@@ -82,6 +82,13 @@ final class StatusProbe implements Agent {
         return rounds.getLast().done;
     }
 
+    CompletableFuture<List<Vitals>> vitals(List<ProcessSpec> known, Collection<String> names, long patienceNanos) {
+        List<Vitals> all = new ArrayList<>();
+        CompletableFuture<Answers> answered = ask(known, names, patienceNanos);
+        rounds.getLast().onVitals = all::add;
+        return answered.thenApply(_ -> List.copyOf(all));
+    }
+
     /** By name, the pairs that are in an auction, each with the end of its breaker's pause or zero. */
     CompletableFuture<Map<String, Long>> auctions(
             List<ProcessSpec> known, Collection<String> names, long patienceNanos) {

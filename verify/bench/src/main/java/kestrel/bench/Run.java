@@ -52,6 +52,8 @@ public final class Run implements AutoCloseable {
     private long collectedBeforeMillis;
     private long reportedNanos;
     private long reportedResults;
+    private long gapSinceReportNanos;
+    private long gapSinceTakenNanos;
     private boolean isCutShort;
 
     public Run(Target target, Settings settings) {
@@ -158,6 +160,14 @@ public final class Run implements AutoCloseable {
             reportProgress();
             return condition.getAsBoolean();
         });
+    }
+
+    /** The longest gap that has ended since the last call. */
+    public long takeLongestGapNanos() {
+        collectGap();
+        long longest = gapSinceTakenNanos;
+        gapSinceTakenNanos = 0;
+        return longest;
     }
 
     public void figure(String name, Object value) {
@@ -296,10 +306,17 @@ public final class Run implements AutoCloseable {
                 .sum();
     }
 
+    private void collectGap() {
+        long recent = load.takeRecentGapNanos();
+        gapSinceReportNanos = Math.max(gapSinceReportNanos, recent);
+        gapSinceTakenNanos = Math.max(gapSinceTakenNanos, recent);
+    }
+
     private void reportProgress() {
         long nowNanos = System.nanoTime();
         if (nowNanos - reportedNanos >= REPORT_NANOS) {
             long results = load.results();
+            collectGap();
             Progress.say(String.format(
                     Locale.ROOT,
                     "%6.0f s: %,.0f results a second, %,d waiting, %,d refused, gap %,d ms, %,d violations",
@@ -307,8 +324,9 @@ public final class Run implements AutoCloseable {
                     (results - reportedResults) * 1e9 / (nowNanos - reportedNanos),
                     load.inFlight(),
                     load.refusals(),
-                    load.takeRecentGapNanos() / 1_000_000,
+                    gapSinceReportNanos / 1_000_000,
                     summary.violations + checker.violationCount()));
+            gapSinceReportNanos = 0;
             reportedNanos = nowNanos;
             reportedResults = results;
         }

@@ -70,6 +70,12 @@ public final class Summary {
         return latencies.computeIfAbsent(name, _ -> new Latency());
     }
 
+    /** Reports one phase's distribution as {@code result_us}, and the whole run's as {@code result_all_us}. Call it last. */
+    public void reportAsResult(String phase) {
+        latencies.put("result_all", result);
+        latencies.put("result", latency(phase));
+    }
+
     /** Adds a number or word of the run's own, under its JSON name. */
     public void figure(String name, Object value) {
         figures.put(name, value);

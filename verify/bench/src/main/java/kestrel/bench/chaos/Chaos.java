@@ -98,7 +98,9 @@ public final class Chaos {
             } catch (CommandException e) {
                 return run.abandon(String.valueOf(e.getMessage()));
             }
-            return run.finish();
+            Summary summary = run.finish();
+            scenario.conclude(summary);
+            return summary;
         }
     }
 
@@ -108,6 +110,10 @@ public final class Chaos {
         all.put("overload", new Overload());
         all.put("lose-shard", new LostShard());
         all.put("lose-zone", new ZoneLoss());
+        all.put("silent-failures", new SilentFailures(List.of(SilentFailures.Kind.values())));
+        for (SilentFailures.Kind kind : SilentFailures.Kind.values()) {
+            all.put("silent-failures-" + word(kind), new SilentFailures(List.of(kind)));
+        }
         all.put("long-run", new LongRun());
         all.put("snapshot-stall", new SnapshotStall());
         all.put("replay-storm", new ReplayStorm(ReplayStorm.Variant.ALL));

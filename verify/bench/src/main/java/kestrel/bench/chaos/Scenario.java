@@ -3,6 +3,7 @@ package kestrel.bench.chaos;
 import java.time.Duration;
 import java.util.Map;
 import kestrel.bench.Settings;
+import kestrel.bench.Summary;
 import kestrel.cluster.ClusterPlan;
 import kestrel.cluster.Layout;
 import kestrel.pipeline.spec.Setting;
@@ -30,6 +31,9 @@ interface Scenario {
     default void layOut(ClusterPlan plan) {}
 
     void play(Stage stage, Scale scale);
+
+    /** Adds the figures that follow from the finished run's. */
+    default void conclude(Summary summary) {}
 
     /** The usual limits near full size. At a low rate they would take minutes to reach, so they shrink with it. */
     static Map<Setting, Long> snapshotsWithinSeconds(Settings settings) {

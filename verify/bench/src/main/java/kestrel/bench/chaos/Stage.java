@@ -22,6 +22,7 @@ import kestrel.cluster.Progress;
 import kestrel.log.Folder;
 import kestrel.pipeline.health.ProcessStatus;
 import kestrel.pipeline.health.ServiceStatus;
+import kestrel.pipeline.health.Vitals;
 import kestrel.pipeline.spec.ProcessSpec;
 import kestrel.pipeline.spec.Role;
 import kestrel.pipeline.spec.ServiceNames;
@@ -89,6 +90,27 @@ final class Stage {
             return !answers.isEmpty();
         });
         return answers.values().iterator().next();
+    }
+
+    Vitals vitals(String process) {
+        List<Vitals> answers = new ArrayList<>();
+        expect("the vitals of " + process, () -> answers.addAll(target.cluster().vitals(List.of(process))));
+        return answers.getFirst();
+    }
+
+    /** Of every partition, and of the order log. */
+    List<String> leaders() {
+        List<String> members = processes(Role.FUNDS);
+        List<String> leaders = new ArrayList<>();
+        expect("one leader for each partition", () -> {
+            Map<String, ProcessStatus> statuses = target.statuses(members);
+            leaders.clear();
+            members.stream()
+                    .filter(name -> statuses.containsKey(name) && statuses.get(name).leader())
+                    .forEach(leaders::add);
+            return leaders.size() == target.folder().spec().groups().size();
+        });
+        return leaders;
     }
 
     /** A folder in a process's data, as the {@code log} module sees it. */

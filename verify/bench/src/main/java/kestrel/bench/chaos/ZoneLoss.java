@@ -1,7 +1,6 @@
 package kestrel.bench.chaos;
 
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
@@ -34,11 +33,10 @@ final class ZoneLoss implements Scenario {
         stage.run.load().beginPhase("before");
         stage.run.pass(scale.outage());
         List<String> led = zonesOfLeaders(stage);
-        String zone = Collections.max(ZONES, Comparator.comparingInt(each -> Collections.frequency(led, each)));
+        String zone = commonest(led);
         stage.run.figure("leaders", led.size());
         stage.run.figure("leaders_lost", Collections.frequency(led, zone));
-        Episode silence = Fault.PAUSE.on(
-                stage, new Victim.Choice(stage.processes(member -> member.zone().equals(zone)), ""));
+        Episode silence = Fault.PAUSE.on(stage, new Victim.Choice(processesIn(stage, zone), ""));
 
         stage.run.load().beginPhase("failover");
         silence.strike();
@@ -53,17 +51,17 @@ final class ZoneLoss implements Scenario {
         stage.awaitHealthy();
     }
 
-    private static List<String> zonesOfLeaders(Stage stage) {
-        List<String> zones = new ArrayList<>();
-        stage.expect("a leader for each partition", () -> {
-            zones.clear();
-            stage.target.statuses(stage.processes()).forEach((name, status) -> {
-                if (status.leader()) {
-                    zones.add(stage.target.folder().member(name).zone());
-                }
-            });
-            return zones.size() >= stage.target.listing().partitions();
-        });
-        return zones;
+    static List<String> zonesOfLeaders(Stage stage) {
+        return stage.leaders().stream()
+                .map(leader -> stage.target.folder().member(leader).zone())
+                .toList();
+    }
+
+    static String commonest(List<String> zones) {
+        return Collections.max(ZONES, Comparator.comparingInt(each -> Collections.frequency(zones, each)));
+    }
+
+    static List<String> processesIn(Stage stage, String zone) {
+        return stage.processes(member -> member.zone().equals(zone));
     }
 }

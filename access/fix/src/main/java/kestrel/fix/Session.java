@@ -39,7 +39,7 @@ final class Session implements SessionContext, Inbound.Listener {
     private static final long PROGRESS_NANOS = 2_000_000_000L;
 
     /** Between blocks that are on their way together. Closer ones would mostly share a commit. */
-    private static final long BLOCK_GAP_NANOS = 200_000;
+    private static final long BLOCK_GAP_NANOS = 500_000;
 
     /** Requests leave for funds between turns, so the start of a burst is on its way while the rest is parsed. */
     private static final int MESSAGES_PER_TURN = 48;

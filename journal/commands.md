@@ -71,6 +71,8 @@ Javac loads Error Prone anew for each of some sixty compilations. The plain comm
 classes to `--all`. One compilation of all sources would be cheaper still, but needs a module that repeats every other's dependencies.
 
 The port lanes had never worked: Maven made the fork's number empty. Two clusters that took the same ports showed it.
+Two more clashes came later. `partition add` lost a port between choosing and binding it, probably to a cluster that had no lane, so the lanes now lie below the usual range.
+And two test classes, once split from one, ran the same sample side by side on the ports that its log fixes. They now take turns by a lock.
 
 ## Upgrading from 0.1.0
 

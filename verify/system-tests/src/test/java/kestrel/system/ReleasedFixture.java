@@ -3,10 +3,12 @@ package kestrel.system;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.nio.channels.FileChannel;
 import java.nio.file.FileSystem;
 import java.nio.file.FileSystems;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.Comparator;
 import java.util.Iterator;
@@ -16,14 +18,19 @@ import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import kestrel.cli.Invocation;
 import kestrel.platform.Address;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 /** What each release has stored, as {@link ReleaseSample} wrote it. */
 @Timeout(600)
 abstract class ReleasedFixture {
-    /** But for those of an added partition's members, which the log keeps. */
-    private static final Pattern ADDRESS = Pattern.compile("127\\.0\\.0\\.1:(?!32[1-7]\\d\\d)\\d+");
+    /** The ports of an added partition's members. The log keeps them, so a sample cannot be given others. */
+    private static final String FIXED_PORT = "32[1-7]\\d\\d";
+
+    private static final Pattern FIXED_ADDRESS = Pattern.compile("127\\.0\\.0\\.1:" + FIXED_PORT);
+    private static final Pattern ADDRESS = Pattern.compile("127\\.0\\.0\\.1:(?!" + FIXED_PORT + ")\\d+");
 
     /** The first sample has no backup, sessions or controls. */
     static final String FOLDER_ONLY = "0.1.0.zip";
@@ -32,6 +39,16 @@ abstract class ReleasedFixture {
 
     @TempDir
     Path work = Path.of("");
+
+    /** Test classes run side by side in JVMs of their own, and take turns at the fixed ports. */
+    private @Nullable FileChannel fixedPorts;
+
+    @AfterEach
+    void releaseFixedPorts() throws IOException {
+        if (fixedPorts != null) {
+            fixedPorts.close();
+        }
+    }
 
     static List<Path> releases() throws IOException {
         try (Stream<Path> files = Files.list(ReleaseSample.FOLDER)) {
@@ -70,6 +87,12 @@ abstract class ReleasedFixture {
 
     /** A new cluster of a larger shape lists enough addresses. An order log takes those below the first. */
     void takeFreePorts(Path cluster) throws IOException {
+        Path file = cluster.resolve("cluster.toml");
+        if (fixedPorts == null && FIXED_ADDRESS.matcher(Files.readString(file)).find()) {
+            fixedPorts = FileChannel.open(
+                    Path.of("target", "fixed-ports.lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+            fixedPorts.lock();
+        }
         Path fresh = work.resolve("fresh");
         succeed("init --test --partitions=4 --shards=2 --matching=2 --gateways=1", fresh);
         Iterator<String> free = ADDRESS.matcher(Files.readString(fresh.resolve("cluster.toml")))
@@ -79,7 +102,6 @@ abstract class ReleasedFixture {
                         address -> Address.parse(address).port()))
                 .skip(ORDER_LOG_PORTS)
                 .iterator();
-        Path file = cluster.resolve("cluster.toml");
         Files.writeString(file, ADDRESS.matcher(Files.readString(file)).replaceAll(_ -> free.next()));
     }
 

@@ -16,6 +16,22 @@ Unless a row says otherwise, the traffic is 300,000 a second over 2 million acco
 The gap is under its limit of 70 ms in all three. The p99 misses its limit of about 5 ms. Three gaps of 50 ms are 0.5% of the run, and the gaps at the zone's return, of 10 to 55 ms, and the backlogs bring that past 1%.
 These are pauses on one partition, and not cuts of the network.
 
+## Calm
+
+`bench --seconds 15`. The runs differ more than the builds do, so no gain or loss is shown. The new build took 5 to 23% more processor time.
+
+| | p50 | p99 | Stolen, s |
+|---|---|---|---|
+| 0.6.0 | 0.94; 0.89; 1.10 | 3.0; 2.2; 4.1 | 10; 1; 14 |
+| `43796adb` | 1.00; 1.31; 0.89 | 2.4; 5.9; 2.5 | 3; 7; 11 |
+
+One quiet run of ten minutes at `43796adb` had no election, refusal or violation in 180 million requests. Its p50 was 0.92 and its p99 2.4. Its longest gap, of 51, is not explained.
+
+## A crowd loses a gateway
+
+`bench --connections 10000 --threads 5 --accounts 200000 --ramp --warmup 16 --seconds 24 --kill-gateway --check-later`, at `43796adb`. Every run kept the rate, with no violation.
+The longest gaps were 287, 677 and 382, with 19, 91 and 109 s stolen. So the limit of 300 held in one run of three. The last client was back after 1.0 to 1.4 s.
+
 ## FIX
 
 `bench --door fix --accounts 200000 --ramp --warmup 20 --seconds 15 --check-later`, with text ids. [The flat session](flat-fix-session.md) has the steps.
@@ -49,6 +65,7 @@ These are leads, and not results.
 | A paused leader, once the detector forgets the silences of a start (`2059b570`, 200,000 accounts) | Gaps of 54, 53 and 48. The first had been 122 |
 | 96 busy loops beside 30,000 a second | p99 18 at `2059b570`, and 25 on 0.6.0. Neither had an election. At 300,000 the generator starved: 6,090 at `57c47a06`, and 4,130 |
 | A returning follower's catch-up, paced (`daedd8e0`) | Gaps at the return of 14 to 42, against 16 to 39. No gain shows, with 108 s stolen |
+| All 40 matching processes are killed (`1bdf4de9`) | Back in 5.1 s, with 31 s stolen. All but the deep book's two twins took 3.7 s or less |
 | An uncross of a million orders (`ff3ca18b`) | 3.8 s, with 151 s stolen. It took 5.6 s at `46ba0fd3` |
 | The saturated deciding thread (`18ad5b39`, 484 s stolen) | Orders 16%, the fast path 11, feedback 10, fetching ahead 17, writing slices 8, stakes 6, sessions 6, undo and snapshots 7 |
 | `up`, and then `bench --dir` at once | A p99.9 of 101 in one run, which is not explained, and of 7.9 in another |

@@ -228,4 +228,4 @@ One host of 32 cores ran it all, at a load of 50 to 250, so the rates were low. 
 | Three partitions, market history and a restore | `efa679bc` | 72010 | 9 | 26,467 | Only `filled` |
 | One partition, and market history | `efa679bc` | 72011 | 14 | 33,280 | Only `filled` |
 
-**The missing `filled`.** A buy by amount that bought nothing has none in the list of closed orders, where terms of zero mean that they are unknown. The manual now says so.
+**The missing `filled`.** A buy by amount that bought nothing has none in the list of closed orders, where terms of zero mean that they are unknown. It [has been fixed](bugs/closed-buy-by-amount-lacked-filled.md).

@@ -205,7 +205,7 @@ final class Calls {
                 out.text("pair", markets.pair(order.pair()).name())
                         .word("side", order.side())
                         .word("reason", order.outcome());
-                if (order.total() > 0 || order.filled() > 0 || !order.label().isEmpty()) {
+                if (order.hasTerms()) {
                     Reports.writeOrder(
                             new OrderState(
                                     order.label(), order.price(), order.total(), order.filled(), 0, order.stopPrice()),
@@ -213,6 +213,7 @@ final class Calls {
                             markets,
                             out);
                 }
+                Reports.writeMaxSpend(order.pair(), order.maxSpend(), markets, out);
                 out.endObject();
             }
             out.endArray();

@@ -152,11 +152,12 @@ final class Reports {
             writeTerms(pair, request.price, request.quantity, markets, out);
         }
         writeStopPrice(pair, request.stopPrice(), markets, out);
-        if (request.maxSpend != 0) {
-            out.amount(
-                    "max_spend",
-                    request.maxSpend,
-                    markets.unitSize(markets.pair(pair).quote()));
+        writeMaxSpend(pair, request.maxSpend, markets, out);
+    }
+
+    static void writeMaxSpend(int pair, long units, Markets markets, Json out) {
+        if (units != 0) {
+            out.amount("max_spend", units, markets.unitSize(markets.pair(pair).quote()));
         }
     }
 

@@ -7,8 +7,9 @@ import java.util.List;
  *
  * @param timeMicros when it ended
  * @param price in ticks; zero for a market order
- * @param total in lots, including what filled. It is zero, as are the price and what filled, if the terms were not found
+ * @param total in lots, including what filled. Zero for a buy by amount, and unless it {@link #hasTerms}
  * @param stopPrice in ticks, of a stop that never entered its book; otherwise zero
+ * @param maxSpend in units of the quote asset, of a buy by amount; otherwise zero
  */
 public record ClosedOrder(
         long timeMicros,
@@ -20,7 +21,8 @@ public record ClosedOrder(
         long filled,
         Outcome outcome,
         String label,
-        long stopPrice) {
+        long stopPrice,
+        long maxSpend) {
     public static ClosedOrder read(Decoder in) {
         return new ClosedOrder(
                 in.varint(),
@@ -32,26 +34,45 @@ public record ClosedOrder(
                 in.varint(),
                 in.openCode(Outcome.values()),
                 RequestOptions.readLabel(in),
+                0,
                 0);
     }
 
-    /** Leaves out the stop price, which goes in an {@link Appendix}. */
+    /** Whether its terms were found. If not, it is not known what filled either. */
+    public boolean hasTerms() {
+        return total > 0 || maxSpend > 0;
+    }
+
+    /** Leaves out what goes in the {@link Appendix}. */
     public void write(Encoder out) {
         out.varint(timeMicros).varint(clientOrderId).varint(pair).code(side);
         out.varint(price).varint(total).varint(filled).code(outcome).text(label);
     }
 
-    public ClosedOrder withStopPrice(long ticks) {
-        return new ClosedOrder(timeMicros, clientOrderId, pair, side, price, total, filled, outcome, label, ticks);
+    public static void writeAppendix(List<ClosedOrder> rows, Encoder out) {
+        Appendix.write(
+                rows,
+                row -> row.stopPrice != 0 || row.maxSpend != 0,
+                (row, to) -> to.varint(row.stopPrice).varint(row.maxSpend),
+                out);
+    }
+
+    public static List<ClosedOrder> readAppendix(List<ClosedOrder> rows, Decoder in) {
+        return Appendix.readMore(rows, ClosedOrder::withAppendix, in);
     }
 
     /** For an order that is a whole message. */
     public void writeAlone(Encoder out) {
         write(out);
-        Appendix.write(List.of(this), ClosedOrder::stopPrice, out);
+        writeAppendix(List.of(this), out);
     }
 
     public static ClosedOrder readAlone(Decoder in) {
-        return Appendix.read(List.of(read(in)), ClosedOrder::withStopPrice, in).getFirst();
+        return readAppendix(List.of(read(in)), in).getFirst();
+    }
+
+    private ClosedOrder withAppendix(Decoder in) {
+        return new ClosedOrder(
+                timeMicros, clientOrderId, pair, side, price, total, filled, outcome, label, in.varint(), in.varint());
     }
 }

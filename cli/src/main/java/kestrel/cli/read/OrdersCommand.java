@@ -88,7 +88,7 @@ public final class OrdersCommand implements Runnable {
                 for (ClosedOrder order : page.rows()) {
                     out.number(owner).number(order.clientOrderId());
                     columns.pair(order.pair()).text(Words.of(order.side()));
-                    if (order.total() == 0 && order.filled() == 0) {
+                    if (!order.hasTerms()) {
                         out.empty(3);
                     } else {
                         columns.priceAndQuantity(order.pair(), order.price(), order.total());

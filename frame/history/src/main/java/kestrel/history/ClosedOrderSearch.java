@@ -113,7 +113,8 @@ final class ClosedOrderSearch {
                             order.filled(),
                             Objects.requireNonNull(done.outcome),
                             order.label(),
-                            order.stopPrice())
+                            order.stopPrice(),
+                            done.maxSpend)
                     .writeAlone(out);
             entries.add(new Page.Found(closed.stamp, out));
         }

@@ -35,6 +35,9 @@ public final class OrderEvent {
     /** Zero unless the order is a level of a quote, whose id it then bears. */
     public long levelPrice;
 
+    /** Of a buy by amount, as it ends. */
+    public long maxSpend;
+
     /** Of what rests. */
     public long publicId;
 

@@ -167,6 +167,9 @@ public final class OrderEvents {
                 event.side = result.side;
                 event.order = result.subject == Subject.MAKER ? result.states.maker : result.states.requester;
             }
+            if (result.subject == Subject.REQUEST && result.request.isByAmount()) {
+                event.maxSpend = result.request.maxSpend;
+            }
             if (result.endsLevel()) {
                 boolean maker = result.subject == Subject.MAKER;
                 long total = maker ? result.trade.makerTotal : result.request.quantity;

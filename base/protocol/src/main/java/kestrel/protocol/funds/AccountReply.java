@@ -92,8 +92,7 @@ public sealed interface AccountReply extends Reply {
             List<ClosedOrder> rows = in.list(ClosedOrder::read);
             long missingBeforeMicros = in.varint();
             FillsMark next = in.flag() ? FillsMark.read(in) : null;
-            return new ClosedOrders(
-                    callId, Appendix.read(rows, ClosedOrder::withStopPrice, in), missingBeforeMicros, next);
+            return new ClosedOrders(callId, ClosedOrder.readAppendix(rows, in), missingBeforeMicros, next);
         }
 
         @Override
@@ -106,7 +105,7 @@ public sealed interface AccountReply extends Reply {
             if (next != null) {
                 next.write(out);
             }
-            Appendix.write(rows, ClosedOrder::stopPrice, out);
+            ClosedOrder.writeAppendix(rows, out);
         }
     }
 

@@ -97,6 +97,20 @@ class BrokerTest {
     }
 
     @Test
+    void aClosedBuyByAmountThatBoughtNothingSaysSo() throws InterruptedException {
+        order(buyer, "'side':'buy','type':'market','max_spend':'25'");
+
+        String closed = "/v1/orders/closed?account=" + buyer;
+        TestVenue.await(() -> !web.get(closed).body().path("orders").isEmpty());
+        Jsons.assertHas(
+                schemas.check(web.get(closed).body(), "ClosedOrders")
+                        .path("orders")
+                        .get(0),
+                "{'reason':'expired','filled':'0','max_spend':'25'}");
+        assertThat(command("orders --closed --account " + buyer)).contains(",buy,,,0,expired,");
+    }
+
+    @Test
     void onlyAMarketBuyWithAnAmountMayLeaveItsQuantityOut() {
         for (String terms : List.of(
                 "'side':'buy','type':'market'",

@@ -371,6 +371,7 @@ class OrderFeedTest {
                             filled.getOrDefault(end.clientOrderId, 0L),
                             Objects.requireNonNull(end.outcome),
                             "",
+                            0,
                             0);
                 })
                 .toList();

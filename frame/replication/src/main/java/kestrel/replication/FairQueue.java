@@ -30,6 +30,7 @@ final class FairQueue {
         final byte[] bytes;
         int length;
         int weight;
+        int cost;
         int origin;
         long serial;
         LogQuota.Claim claim = LogQuota.Claim.ORDINARY;
@@ -96,10 +97,11 @@ final class FairQueue {
         return all.bytes;
     }
 
-    void add(int origin, long serial, Decoder message, EarlyMessages early) {
+    void add(int origin, long serial, int cost, Decoder message, EarlyMessages early) {
         Message copy = withRoomFor(message.remaining());
         copy.origin = origin;
         copy.serial = serial;
+        copy.cost = cost;
         copy.length = message.remaining();
         System.arraycopy(message.array(), message.offset(), copy.bytes, 0, copy.length);
         sender.read(message);

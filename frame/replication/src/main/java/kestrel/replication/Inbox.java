@@ -34,6 +34,7 @@ final class Inbox {
     private final FairQueue behind = new FairQueue();
     private final EarlyMessages early = new EarlyMessages();
     private final LongHashSet takenOutOfTurn = new LongHashSet();
+    private final MessageCosts costs = new MessageCosts();
     private final long backlogBytes;
     private long lastSerial;
     private long takenUpTo;
@@ -43,7 +44,9 @@ final class Inbox {
     private boolean isRationed;
     private int taken;
     private int origin;
+    private int takenCost;
     private long bytes;
+    private long cost;
 
     Inbox(long backlogBytes) {
         this.backlogBytes = backlogBytes;
@@ -53,8 +56,13 @@ final class Inbox {
         return bytes + behind.bytes();
     }
 
+    /** Of all that waits. See {@link MessageCosts}. */
+    long cost() {
+        return cost;
+    }
+
     boolean hasBacklog() {
-        return isRationed || bytes >= backlogBytes || behind.bytes() > 0;
+        return isRationed || cost >= backlogBytes || bytes >= Math.max(backlogBytes, FLOOD_BYTES) || behind.bytes() > 0;
     }
 
     /** While {@link LogQuota} hold, every message waits by key. */
@@ -138,9 +146,12 @@ final class Inbox {
     @Nullable
     Encoder add(int from, Decoder received) {
         lastSerial++;
-        if (hasBacklog()) {
+        boolean waitsBehind = hasBacklog();
+        int itsCost = costs.of(received);
+        cost += itsCost;
+        if (waitsBehind) {
             early.start(lastSerial, takenUpTo);
-            behind.add(from, lastSerial, received, early);
+            behind.add(from, lastSerial, itsCost, received, early);
             if (isRationed) {
                 // A cancel that went ahead would be charged to nobody, even if it were refused.
                 early.forget();
@@ -153,7 +164,11 @@ final class Inbox {
             pages.add(page);
         }
         bytes -= page.size();
-        bytes += page.varint(from).varint(received.remaining()).raw(received).size();
+        bytes += page.varint(from)
+                .varint(itsCost)
+                .varint(received.remaining())
+                .raw(received)
+                .size();
         return null;
     }
 
@@ -166,6 +181,8 @@ final class Inbox {
         Encoder page = pages.getFirst();
         reader.wrap(page.array(), taken, page.size() - taken);
         origin = reader.count();
+        takenCost = reader.count();
+        cost -= takenCost;
         reader.blob(message);
         bytes -= reader.offset() - taken;
         taken = reader.offset();
@@ -180,11 +197,18 @@ final class Inbox {
 
     private Decoder noteTaken(FairQueue.Message next) {
         origin = next.origin;
+        takenCost = next.cost;
+        cost -= takenCost;
         takenOutOfTurn.add(next.serial);
         while (takenOutOfTurn.remove(takenUpTo + 1)) {
             takenUpTo++;
         }
         return message.wrap(next.bytes, 0, next.length);
+    }
+
+    /** Of the message taken last. */
+    int takenCost() {
+        return takenCost;
     }
 
     /** Where the message taken last came from. */

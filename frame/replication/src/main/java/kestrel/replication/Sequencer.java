@@ -104,6 +104,7 @@ final class Sequencer implements LogAuthor {
     // The open batch, which is the one after the last seal that was sent off.
     private boolean awaited = true;
     private int requestBytes;
+    private int requestCost;
     private int decidedBytes;
 
     /** Of the last seal that was sent off. The log has caught up with it once no seal is running. */
@@ -347,12 +348,14 @@ final class Sequencer implements LogAuthor {
         return running.size() >= ROUNDS_AHEAD
                 || (!running.isEmpty()
                         && running.getLast().isLong
-                        && inbox.bytes() < Math.min(feedback.owedBytes(), 2L * Backlog.LARGE_BYTES));
+                        && inbox.cost() < Math.min(feedback.owedBytes(), 2L * Backlog.LARGE_BYTES));
     }
 
     private void takeRequests() {
-        long downTo = Math.max(0, inbox.bytes() - Backlog.requestBytes(inbox.bytes(), feedback.owedBytes()));
-        while (inbox.bytes() > downTo) {
+        long wanted = Backlog.requestBytes(inbox.cost(), feedback.owedBytes());
+        long costLeft = Math.max(0, inbox.cost() - wanted);
+        long bytesLeft = inbox.bytes() - Math.max(wanted, FULL_BATCH_BYTES);
+        while (inbox.cost() > costLeft && inbox.bytes() > bytesLeft) {
             fill(inbox.take());
         }
     }
@@ -361,6 +364,7 @@ final class Sequencer implements LogAuthor {
         if (replies.isOpen(inbox.origin())) {
             filling.message(inbox.origin(), message);
             requestBytes += message.remaining();
+            requestCost += inbox.takenCost();
             awaited = true;
         }
     }
@@ -425,7 +429,7 @@ final class Sequencer implements LogAuthor {
 
     /** Work that is left over does not wait. */
     private long nextRoundAt() {
-        long gap = thrift.roundGapNanos(requestBytes + inbox.bytes());
+        long gap = thrift.roundGapNanos(requestCost + inbox.cost());
         return gap == 0 ? 0 : Math.min(sealedAt + gap, workAt);
     }
 
@@ -439,12 +443,12 @@ final class Sequencer implements LogAuthor {
         if (Math.max(requestBytes, decidedBytes) >= FULL_BATCH_BYTES) {
             return 0;
         }
-        long earliest = sealedAt + Math.max(leader.batchSpacingNanos(), thrift.sealGapNanos(requestBytes));
+        long earliest = sealedAt + Math.max(leader.batchSpacingNanos(), thrift.sealGapNanos(requestCost));
         boolean sealing = lastStamp > log.lastStamp();
         if (awaited || floor > lastStamp || (!sealing && leader.needsEntry())) {
             // A batch sealed during a sync would only wait for the next one, and cost everyone a packet more.
             boolean diskIsFree = !sealing && (log.log.durable() == log.log.end() || log.commit() == log.log.end());
-            boolean early = diskIsFree || requestBytes >= EARLY_BATCH_BYTES;
+            boolean early = diskIsFree || requestCost >= EARLY_BATCH_BYTES;
             return early ? earliest : Math.max(earliest, sealedAt + gapNanos);
         }
         return decidedBytes == 0 && !feedback.hasUnlogged() ? Agent.IDLE : earliest + FEEDBACK_WAIT_NANOS;
@@ -471,6 +475,7 @@ final class Sequencer implements LogAuthor {
             sealedAt = nowNanos;
             awaited = false;
             requestBytes = 0;
+            requestCost = 0;
             decidedBytes = 0;
         }
         running.add(round);
@@ -487,7 +492,7 @@ final class Sequencer implements LogAuthor {
         round.stampFloor = Math.max(floor, lastStamp);
         round.committedStamp = log.commitStamp();
         round.receipt = handover == null ? null : orderWatch.receipt();
-        round.hurried = Backlog.isHurried(inbox.bytes(), ++rounds);
+        round.hurried = Backlog.isHurried(inbox.cost(), ++rounds);
         round.heaps = census.heaps();
         round.takenVersions = leaders.takenVersions();
         census.copyLive(round.liveShards);

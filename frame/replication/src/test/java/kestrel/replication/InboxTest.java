@@ -17,6 +17,7 @@ import kestrel.protocol.funds.Call;
 import kestrel.protocol.funds.Envelope;
 import kestrel.protocol.funds.KeyHold;
 import kestrel.protocol.funds.RequestRun;
+import kestrel.protocol.funds.SessionStoreCall;
 import org.junit.jupiter.api.Test;
 
 class InboxTest {
@@ -33,8 +34,12 @@ class InboxTest {
         Random random = new Random(1);
         for (int step = 0; step < 5000 || !expected.isEmpty(); step++) {
             if (step < 5000 && random.nextInt(100) < 52) {
-                byte[] message = new byte[random.nextInt(20_000)];
-                random.nextBytes(message);
+                byte[] body = new byte[random.nextInt(20_000)];
+                random.nextBytes(body);
+                byte[] message = Envelope.write(step, key("firm"), new Encoder())
+                        .u8(CALL)
+                        .raw(body, 0, body.length)
+                        .toArray();
                 expected.add(message);
                 inbox.add(message.length % 7, Decoder.of(message));
             } else if (!expected.isEmpty()) {
@@ -44,6 +49,37 @@ class InboxTest {
             }
             assertThat(inbox.isEmpty()).isEqualTo(expected.isEmpty());
         }
+    }
+
+    @Test
+    void aFixBurstIsABacklogByItsWorkAndNotByItsBytes() {
+        Encoder orders = Envelope.write(1, key("firm"), new Encoder());
+        RequestRun run = new RequestRun();
+        run.start(1, 1, 0, orders);
+        for (int number = 1; orders.size() < 12_000; number++) {
+            Request cancel = new Request().cancel(7, number, 0, 1).withOnce().withLabel("ORDER-20270109-" + number);
+            cancel.number = number;
+            run.write(cancel, orders);
+        }
+        Encoder block = Envelope.write(1, key("firm"), new Encoder());
+        new SessionStoreCall.Append(1, 1, 1, 0, true, 0, false, 0, Decoder.of(new byte[16_000])).write(block);
+
+        shared.add(0, new Decoder().wrap(orders));
+        shared.add(0, new Decoder().wrap(block));
+        assertThat(shared.hasBacklog()).isFalse();
+
+        shared.add(0, new Decoder().wrap(orders));
+        shared.add(0, new Decoder().wrap(orders));
+        assertThat(shared.hasBacklog()).isTrue();
+
+        shared.add(0, new Decoder().wrap(block));
+        long cost = shared.cost();
+        while (!shared.isEmpty()) {
+            shared.take();
+            cost -= shared.takenCost();
+        }
+        assertThat(cost).isZero();
+        assertThat(shared.cost()).isZero();
     }
 
     @Test

@@ -77,6 +77,10 @@ public sealed interface SessionStoreCall extends Call {
             implements SessionStoreCall {
         static final int TYPE = 50;
 
+        public static boolean isNext(Decoder in) {
+            return in.hasRemaining() && in.array()[in.offset()] == TYPE;
+        }
+
         public long end() {
             return position + bytes.remaining();
         }

@@ -5,7 +5,6 @@ import static kestrel.state.RecordTable.NONE;
 import java.util.Comparator;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntPredicate;
-import java.util.function.LongUnaryOperator;
 import kestrel.funds.Caller;
 import kestrel.funds.FundsState;
 import kestrel.funds.changes.Recorder;
@@ -195,12 +194,15 @@ public final class SessionStoreCalls {
     private long freeBytes(long keyTag, long givenBack, int parts) {
         long room = capacity.limits().sessionStoreBytes();
         long keySpare = spareByKey.get(keyTag);
-        LongUnaryOperator weigh = taken -> (taken - givenBack) * COMMON_PART / parts;
-        long keyBytes = weigh.applyAsLong(takenByKey(keyTag) - keySpare);
+        long keyBytes = weigh(takenByKey(keyTag) - keySpare - givenBack, parts);
         long free = Math.min(
-                Math.min(room / KEY_PART - keyBytes, room - weigh.applyAsLong(takenBytes() - spareBytes)),
-                budget.freeBytes(keyBytes, weigh.applyAsLong(takenBytes() - keySpare)));
+                Math.min(room / KEY_PART - keyBytes, room - weigh(takenBytes() - spareBytes - givenBack, parts)),
+                budget.freeBytes(keyBytes, weigh(takenBytes() - keySpare - givenBack, parts)));
         return free * parts / COMMON_PART;
+    }
+
+    private static long weigh(long takenBytes, int parts) {
+        return takenBytes * COMMON_PART / parts;
     }
 
     private void claim(int sessionStore, long neededBytes) {
@@ -256,6 +258,12 @@ public final class SessionStoreCalls {
     private boolean makeRoomForBytes(int sessionStore, long growth) {
         long keyTag = sessionStores.keyTag(sessionStore);
         long room = capacity.limits().sessionStoreBytes();
+        long keyBytes = takenByKey(keyTag) + growth;
+        long allBytes = takenBytes() + growth;
+        if (keyBytes <= room / KEY_PART && allBytes <= room && budget.allows(keyBytes, allBytes)) {
+            // Nearly every append comes here, and each lambda below costs a native call.
+            return true;
+        }
         return evictUntil(
                         () -> takenByKey(keyTag) + growth <= room / KEY_PART,
                         bytesByKey,
@@ -448,8 +456,10 @@ public final class SessionStoreCalls {
     }
 
     private static void add(Long2LongHashMap sums, long key, long more) {
-        long sum = sums.remove(key) + more;
-        if (sum != 0) {
+        long sum = sums.get(key) + more;
+        if (sum == 0) {
+            sums.remove(key);
+        } else {
             sums.put(key, sum);
         }
     }

@@ -156,9 +156,9 @@ public final class SessionStores {
     public void append(int sessionStore, Decoder bytes) {
         long position = end(sessionStore);
         for (int from = bytes.offset(), limit = from + bytes.remaining(); from < limit; ) {
-            int block = blocks.findOrInsert(sessionStore, position / BLOCK_BYTES);
+            long block = blocks.edit(blocks.findOrInsert(sessionStore, position / BLOCK_BYTES));
             do {
-                blocks.set(block, wordOf(position), Bytes.getLong(bytes.array(), from));
+                RecordTable.setField(block, wordOf(position), Bytes.getLong(bytes.array(), from));
                 from += Long.BYTES;
                 position += Long.BYTES;
             } while (from < limit && position % BLOCK_BYTES != 0);

@@ -27,6 +27,7 @@ Why Kestrel is as it is: each problem, the options tried, and the wrong guesses.
 | [Busy shards](busy-shards.md) | How does a sweep or an uncross not hold up other shards, and what is left of a crash's wait? |
 | [Sick machines](sick-machines.md) | How is a slow machine passed over? |
 | [The way through the order log](order-log-path.md) | What does a result wait for with several partitions, and what would shorten that? |
+| [One cadence for batches](batch-cadence.md) | Where should a request wait when packets are dear? |
 | [The failure detector](failure-detector.md) | How soon can a silent leader be suspected, and how is a vote made quick? |
 | [Silent replicas](silent-replicas.md) | What is the floor for each kind of silent failure, and how do streams come near it? |
 | [Failover](failover.md) | Where did it still lose time: at 1,000 machines, with a member out, after a kill? |

@@ -108,7 +108,7 @@ public final class FundsMachine implements ReplicatedMachine {
 
     /** What is locked for a reversal that waits for other partitions, and not for an order. */
     public void forEachReversalLock(PostingSink locks) {
-        state.forEachReversalLock(locks);
+        state.operationChanges.forEachReversalLock(locks);
     }
 
     /** The orders on each shard's book as of its {@link #appliedStamp}. Those still in flight are left out. */

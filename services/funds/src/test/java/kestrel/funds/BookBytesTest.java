@@ -67,7 +67,8 @@ class BookBytesTest {
         client.send(buy(1, BTC_USD, orders * TICKS_APART, 1));
         venue.run();
 
-        assertThat(venue.groups.getFirst().machine().state().places()).isEqualTo(orders + 1);
+        assertThat(venue.groups.getFirst().machine().state().orderCounts.places())
+                .isEqualTo(orders + 1);
         return venue.shardMemories.getFirst().bytes() - empty;
     }
 
@@ -78,7 +79,8 @@ class BookBytesTest {
             client.send(buy(id, BTC_USD, 1, 1).withStop(1).with(longest));
         }
         venue.run();
-        assertThat(venue.groups.getFirst().machine().state().places()).isEqualTo(orders);
+        assertThat(venue.groups.getFirst().machine().state().orderCounts.places())
+                .isEqualTo(orders);
         client.send(new Request().massCancel(ANN, orders, Request.ALL_PAIRS));
         venue.run();
     }

@@ -320,6 +320,6 @@ final class FakeGroup implements LeaderContext {
     /** No snapshot holds these. */
     private static List<Integer> counts(Copy copy, int shard) {
         FundsState state = copy.machine.state();
-        return List.of(state.places(), state.ordersOn(shard), state.notesOn(shard));
+        return List.of(state.orderCounts.places(), state.orderCounts.placesOn(shard), state.orderCounts.notesOn(shard));
     }
 }

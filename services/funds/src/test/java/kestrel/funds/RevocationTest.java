@@ -115,7 +115,7 @@ class RevocationTest extends Story {
         order.session = desk.shortSession;
         order.number = 1;
         order.locked = 1;
-        careless.accept(order, state.subjectOf(order));
+        careless.accept(order, state.orderChanges.subjectOf(order));
         careless.transfer(batch, new Transfer().set(ANN, USD, -1));
         careless.answerMassCancel(Sessions.slotOf(desk.shortSession), 2, 0);
         venue.run();
@@ -139,7 +139,7 @@ class RevocationTest extends Story {
         order.number = 1;
         order.locked = 1;
 
-        careless.accept(order, state.subjectOf(order));
+        careless.accept(order, state.orderChanges.subjectOf(order));
         venue.run();
 
         assertThat(violations)

@@ -124,12 +124,12 @@ public final class Recorder {
         if (operated.operation() instanceof BringBack(int shard)) {
             slice(shard).operation(operated);
         }
-        state.operate(operated);
+        state.operationChanges.operate(operated);
     }
 
     public void endReversal(boolean carriedOut) {
         Change.REVERSAL_ENDED.start(body).flag(carriedOut);
-        state.endReversal(carriedOut);
+        state.operationChanges.endReversal(carriedOut);
     }
 
     public void receiveRoom(int asset, long units) {
@@ -191,7 +191,7 @@ public final class Recorder {
 
     public void charge(int order, long keyTag) {
         Change.ORDER_CHARGED.start(body).varint(order).varint(keyTag);
-        state.charge(order, keyTag);
+        state.orderChanges.charge(order, keyTag);
     }
 
     public void accept(Request request, int subject) {
@@ -206,7 +206,7 @@ public final class Recorder {
             Change.ACCEPTED.start(body).varint(shard);
         }
         slice(shard).request(request);
-        finder.onAdded(state.accept(request, subject));
+        finder.onAdded(state.orderChanges.accept(request, subject));
         if (isIdentified && !state.rules.keepReceiptsInRing()) {
             earlierReceipts.onAccepted(request);
         }
@@ -278,19 +278,19 @@ public final class Recorder {
                 .code(outcome)
                 .varint(price)
                 .varint(total);
-        state.finishOrder(order, outcome, price, total);
+        state.orderChanges.finishOrder(order, outcome, price, total);
     }
 
     /** As {@link #finishOrder} and {@link #end}, for an order that is no stop. Most take one short record for both. */
     public void finishAndEnd(int order, Outcome outcome, long price, long total, long released) {
         if (price == state.orders.price(order)
                 && total == state.orders.total(order)
-                && released == state.usualRelease(order)
+                && released == state.orderChanges.usualRelease(order)
                 && state.rules.keepReceiptsInRing()) {
             Change.FINISHED_AND_ENDED.start(body).varint(order).code(outcome);
             finder.onEnding(order);
-            state.finishOrder(order, outcome, price, total);
-            state.end(order, released);
+            state.orderChanges.finishOrder(order, outcome, price, total);
+            state.orderChanges.end(order, released);
         } else {
             finishOrder(order, outcome, price, total);
             end(order, released);
@@ -342,7 +342,7 @@ public final class Recorder {
                 .varint(tradeSeq)
                 .flag(maker);
         body.varint(price).varint(lots).varint(fee);
-        state.noteFill(order, timeMicros, tradeSeq, maker, price, lots, fee);
+        state.orderChanges.noteFill(order, timeMicros, tradeSeq, maker, price, lots, fee);
     }
 
     public void setStopPrice(int order, long ticks) {
@@ -457,7 +457,7 @@ public final class Recorder {
     public void fill(int order, long price, long lots, long fee) {
         Change.FILLED.start(body).varint(order).varint(price).varint(lots).varint(fee);
         finder.onChanging(order);
-        state.fill(order, price, lots, fee);
+        state.orderChanges.fill(order, price, lots, fee);
     }
 
     public void fillLevel(int standIn, Side side, long levelPrice, long price, long lots, long fee) {
@@ -514,27 +514,27 @@ public final class Recorder {
 
     public void collectFee(int shard, int asset, long units) {
         Change.FEE_COLLECTED.start(body).varint(shard).varint(asset).varint(units);
-        state.collectFee(shard, asset, units);
+        state.movements.collectFee(shard, asset, units);
     }
 
     public void moveRebate(int shard, long account, int asset, long units) {
         Change.REBATED.start(body).varint(shard).varint(account).varint(asset).signed(units);
-        state.moveRebate(shard, account, asset, units);
+        state.movements.moveRebate(shard, account, asset, units);
     }
 
     public void release(int order, long units) {
         Change.RELEASED.start(body).varint(order).varint(units);
-        state.release(order, units);
+        state.orderChanges.release(order, units);
     }
 
     public void end(int order, long released) {
-        if (released == state.usualRelease(order)) {
+        if (released == state.orderChanges.usualRelease(order)) {
             Change.ENDED.start(body).varint(order);
         } else {
             Change.ENDED_RELEASING.start(body).varint(order).varint(released);
         }
         finder.onEnding(order);
-        state.end(order, released);
+        state.orderChanges.end(order, released);
     }
 
     /** The price and total are zero if the replace failed. */
@@ -542,12 +542,12 @@ public final class Recorder {
         Change.REPLACE_ENDED.start(body).varint(order).flag(heldLock);
         body.varint(price).varint(total);
         finder.onChanging(order);
-        state.endReplace(order, heldLock, price, total);
+        state.orderChanges.endReplace(order, heldLock, price, total);
     }
 
     public void endOrphanedReplace(int shard, int balance, long released) {
         Change.ORPHANED_REPLACE_ENDED.start(body).varint(shard).varint(balance).varint(released);
-        state.endOrphanedReplace(shard, balance, released);
+        state.orderChanges.endOrphanedReplace(shard, balance, released);
     }
 
     public void applyResults(int shard, long stamp, int requests, int trades) {
@@ -559,7 +559,7 @@ public final class Recorder {
 
     public void post(int shard, int balance, long units) {
         Change.POSTED.start(body).varint(shard).varint(balance).signed(units);
-        state.settle(shard, balance, units);
+        state.movements.settle(shard, balance, units);
     }
 
     public void applyLedger(int lane, int movements) {
@@ -580,9 +580,9 @@ public final class Recorder {
         extendRun();
         slice(state.listing().transferLane()).transfer(transfer);
         if (transfer.id != null) {
-            state.noteTransfer(batch, transfer);
+            state.movements.noteTransfer(batch, transfer);
         }
-        state.transfer(batch, transfer.account, transfer.asset, transfer.units);
+        state.movements.transfer(batch, transfer.account, transfer.asset, transfer.units);
     }
 
     /** Does nothing for a call whose id another may have too. */
@@ -595,7 +595,7 @@ public final class Recorder {
 
     public void readPayouts(PayoutRecord record) {
         Change.PAYOUTS_READ.start(body).blob(record.bytes());
-        state.readPayouts(record);
+        state.movements.readPayouts(record);
     }
 
     public void rebook(long serial, Payout payout, int asset) {
@@ -606,7 +606,7 @@ public final class Recorder {
         transfer.rebooked = true;
         Change.REBOOKED.start(body).varint(serial);
         slice(state.listing().transferLane()).transfer(transfer);
-        state.rebook(serial, asset);
+        state.movements.rebook(serial, asset);
     }
 
     public void countRebookedRow(int batch) {
@@ -621,7 +621,7 @@ public final class Recorder {
 
     public void passRow(int batch) {
         Change.ROW_PASSED.start(body).varint(batch);
-        state.passRow(batch);
+        state.movements.passRow(batch);
     }
 
     public void digestRows(int batch, long block, Digest digest, long keyTag) {

@@ -129,7 +129,7 @@ public final class Replayer {
                 flush();
                 SliceReader slice = slice(batch, state.listing().transferLane());
                 Invariant.check(slice.next() == LaneRecord.OPERATION, "a batch's slices follow its body");
-                state.operate(slice.operated());
+                state.operationChanges.operate(slice.operated());
             }
             case TAPE_APPENDED, RENAMED -> {
                 numbers[numberAt++] = in.varint();
@@ -145,11 +145,11 @@ public final class Replayer {
             }
             case PAYOUTS_READ -> {
                 flush();
-                state.readPayouts(PayoutRecord.read(in.blob()));
+                state.movements.readPayouts(PayoutRecord.read(in.blob()));
             }
             case REBOOKED -> {
                 flush();
-                state.rebook(in.varint(), nextTransfer(batch).asset);
+                state.movements.rebook(in.varint(), nextTransfer(batch).asset);
             }
             case TRANSFERRED -> readTransfers(batch, in.count(), in.count());
             default -> readNumbers(change, in);
@@ -181,7 +181,7 @@ public final class Replayer {
                 flush();
             }
             if (transfer.id != null) {
-                state.noteTransfer(transferBatch, transfer);
+                state.movements.noteTransfer(transferBatch, transfer);
             }
             changes[changeCount++] = Change.TRANSFERRED;
             numbers[numberAt++] = transferBatch;
@@ -242,7 +242,7 @@ public final class Replayer {
             case PROMPTED -> state.lanes.send(count());
             case PHASE_NOTED -> state.notePhase(count(), code(Phase.values()), number());
             case RESERVE_USED -> state.orders.useReserve(count());
-            case FILLED -> state.fill(count(), number(), number(), number());
+            case FILLED -> state.orderChanges.fill(count(), number(), number(), number());
             case LEVEL_FILLED -> state.quotes.fill(count(), code(SIDES), number(), number(), number(), number());
             case VALUE_LIMIT_SENT ->
                 state.quotes.onSent(new ValueLimit(number(), count(), number() != 0, number(), number()));
@@ -251,33 +251,34 @@ public final class Replayer {
             case VALUE_COUNTED -> state.quotes.values.sums.count(number(), number(), number(), number());
             case VALUE_COUNTED_IN_ANY_ORDER ->
                 state.quotes.values.sums.countInAnyOrder(number(), number(), number(), number(), number());
-            case FEE_COLLECTED -> state.collectFee(count(), count(), number());
-            case REBATED -> state.moveRebate(count(), number(), count(), Decoder.unzigzag(number()));
-            case RELEASED -> state.release(count(), number());
+            case FEE_COLLECTED -> state.movements.collectFee(count(), count(), number());
+            case REBATED -> state.movements.moveRebate(count(), number(), count(), Decoder.unzigzag(number()));
+            case RELEASED -> state.orderChanges.release(count(), number());
             case ENDED -> {
                 int order = count();
-                state.end(order, state.usualRelease(order));
+                state.orderChanges.end(order, state.orderChanges.usualRelease(order));
             }
             case FINISHED_AND_ENDED -> {
                 int order = count();
-                state.finishOrder(order, code(OUTCOMES), state.orders.price(order), state.orders.total(order));
-                state.end(order, state.usualRelease(order));
+                state.orderChanges.finishOrder(
+                        order, code(OUTCOMES), state.orders.price(order), state.orders.total(order));
+                state.orderChanges.end(order, state.orderChanges.usualRelease(order));
             }
-            case ENDED_RELEASING -> state.end(count(), number());
-            case REPLACE_ENDED -> state.endReplace(count(), number() != 0, number(), number());
+            case ENDED_RELEASING -> state.orderChanges.end(count(), number());
+            case REPLACE_ENDED -> state.orderChanges.endReplace(count(), number() != 0, number(), number());
             case STOP_PRICE_SET -> state.stops.set(count(), number());
-            case ORPHANED_REPLACE_ENDED -> state.endOrphanedReplace(count(), count(), number());
+            case ORPHANED_REPLACE_ENDED -> state.orderChanges.endOrphanedReplace(count(), count(), number());
             case RESULTS_APPLIED -> {
                 int shard = count();
                 resultStamp += Decoder.unzigzag(number());
                 state.lanes.applyResults(shard, resultStamp, count(), count());
             }
-            case POSTED -> state.settle(count(), count(), Decoder.unzigzag(number()));
+            case POSTED -> state.movements.settle(count(), count(), Decoder.unzigzag(number()));
             case LEDGER_APPLIED -> state.lanes.settle(count(), count());
             case TRANSFERRED -> transfer(count(), number(), count(), number());
             case TRANSFER_FAILED -> state.batches.failRow(count(), reason());
             case ROW_REBOOKED -> state.batches.countRow(count());
-            case ROW_PASSED -> state.passRow(count());
+            case ROW_PASSED -> state.movements.passRow(count());
             case ROWS_DIGESTED -> state.batches.rows.setDigest(count(), number(), number(), number(), number());
             case REPLACE_NOTED -> state.receipts.earlierNotes.noteReplace(count(), sending(), number() != 0);
             case MASS_CANCEL_NOTED ->
@@ -293,7 +294,7 @@ public final class Replayer {
             case HISTORY_SERVED -> state.receipts.serveHistory(number(), number());
             case CLEARED -> state.clearings.end(number());
             case ROOM_RECEIVED -> state.balances.addRoom(count(), number());
-            case REVERSAL_ENDED -> state.endReversal(number() != 0);
+            case REVERSAL_ENDED -> state.operationChanges.endReversal(number() != 0);
             case DECIDED -> state.decisions.remember(number(), number(), number());
 
             case MASS_CANCELLED -> answerMassCancel(count(), number(), count());
@@ -309,13 +310,14 @@ public final class Replayer {
             case NAME_NOTED -> state.receipts.earlier.noteName(count(), (int) number());
             case ORIGIN_NOTED -> state.receipts.earlier.noteOrigin(count(), (int) number());
             case REQUEST_FINISHED -> state.receipts.earlier.finish(count(), code(OUTCOMES));
-            case ORDER_FINISHED -> state.finishOrder(count(), code(OUTCOMES), number(), number());
+            case ORDER_FINISHED -> state.orderChanges.finishOrder(count(), code(OUTCOMES), number(), number());
             case RECEIPTS_FILED -> state.receipts.fileEarlier(count(), number());
             case RECEIPTS_COUNTED -> state.receipts.shares.addStep(number(), number());
             case RECEIPT_PAGE_DROPPED -> state.receipts.earlier.dropOldestPage(state.receipts.forgotten);
             case RECEIPTS_DATED -> state.receipts.earlier.date(number());
             case RECEIPTS_DROPPED -> state.receipts.earlier.dropOldest(count());
-            case FILL_NOTED -> state.noteFill(count(), number(), number(), number() != 0, number(), number(), number());
+            case FILL_NOTED ->
+                state.orderChanges.noteFill(count(), number(), number(), number() != 0, number(), number(), number());
             case TIMER_STARTED -> state.timers.start(number(), number(), number(), number());
             case TIMER_ADVANCED -> state.timers.advance(count(), number(), number(), number());
             case TIMER_BOUND -> state.fences.bind(count(), number());
@@ -336,7 +338,7 @@ public final class Replayer {
             case QUOTER_CHARGED -> state.shares.chargeQuoter(number());
             case ACCOUNT_CHARGED -> state.balanceShares.chargeAccount(number());
             case BALANCE_CHARGED -> state.balanceShares.chargeBalance(number(), number(), count());
-            case ORDER_CHARGED -> state.charge(count(), number());
+            case ORDER_CHARGED -> state.orderChanges.charge(count(), number());
             case RULES_BEGUN -> state.beginRules(Rulebook.named(number()));
             case CONFIGURED,
                     OPERATED,
@@ -351,14 +353,15 @@ public final class Replayer {
 
     private void accept(int index) {
         Request request = requests[index];
-        state.accept(request, state.subjectOf(request, prefetch.likelySubject(request, prefetched[index])));
+        state.orderChanges.accept(
+                request, state.orderChanges.subjectOf(request, prefetch.likelySubject(request, prefetched[index])));
         if (revocations != null) {
             revocations.onAccepted(request);
         }
     }
 
     private void transfer(int batch, long account, int asset, long units) {
-        state.transfer(batch, account, asset, units);
+        state.movements.transfer(batch, account, asset, units);
         if (revocations != null) {
             revocations.onTransfer(batch, account, units);
         }

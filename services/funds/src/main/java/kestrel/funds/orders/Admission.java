@@ -229,7 +229,7 @@ public final class Admission {
         } else if (request.isOfLadder()) {
             return quotes.decide(from, request, pair, pastBarrier);
         }
-        int target = state.subjectOf(request);
+        int target = state.orderChanges.subjectOf(request);
         Reason misfit = isMisnamed(request) ? Reason.BAD_ID : misfit(request, target);
         if (misfit != null) {
             return reject(from, request, misfit);
@@ -380,14 +380,18 @@ public final class Admission {
         return receipts.hasRoomFor(key, request)
                 && (!isNoted(request)
                         || state.shares.allowsNote(
-                                key.keyTag, state.notes(), capacity.limits().notedOrders()));
+                                key.keyTag,
+                                state.orderCounts.notes(),
+                                capacity.limits().notedOrders()));
     }
 
     /** A fill cannot be refused, so the balance that it would open counts now. */
     public boolean hasRoomFor(Throttle key, Request order) {
         int shard = state.pair(order.pair).shard();
         return state.shares.allowsOrder(
-                        key.keyTag, state.places(), capacity.limits().openOrders())
+                        key.keyTag,
+                        state.orderCounts.places(),
+                        capacity.limits().openOrders())
                 && (!order.mayStayOpen() || capacity.books().allows(key.keyTag, shard, isNoted(order), state))
                 && state.balanceShares.allowsBalance(
                         key.keyTag, order.account, receivedAsset(order), capacity.limits());
@@ -424,7 +428,7 @@ public final class Admission {
         if (request.isByAmount() && !state.rules.buyByAmount()) {
             return reject(from, request, Reason.NOT_ACTIVE);
         }
-        int balance = state.subjectOf(request);
+        int balance = state.orderChanges.subjectOf(request);
         if (balance == NONE && state.balances.findAccount(request.account) == NONE) {
             return reject(from, request, Reason.UNKNOWN_ACCOUNT);
         }
@@ -455,7 +459,7 @@ public final class Admission {
             request.locked = pair.paid(request.side, request.price, request.quantity);
         } else if (request.maxSpend > 0) {
             request.locked = request.maxSpend;
-        } else if (state.awaitsReversal(request.account, request.account)) {
+        } else if (state.operationChanges.awaitsReversal(request.account, request.account)) {
             return deny(from, request, Reason.RESULTS_PENDING);
         } else if (pastBarrier) {
             request.locked = available;
@@ -480,10 +484,11 @@ public final class Admission {
 
     /** Whether room is so scarce that the order is charged to its key. */
     public boolean isCounted(Request order, Pair pair) {
-        return ShareRule.isCounted(state.places(), capacity.limits().openOrders())
+        return ShareRule.isCounted(state.orderCounts.places(), capacity.limits().openOrders())
                 || capacity.books().isCounted(pair.shard(), isNoted(order), state)
                 || (isNoted(order)
-                        && ShareRule.isCounted(state.notes(), capacity.limits().notedOrders()));
+                        && ShareRule.isCounted(
+                                state.orderCounts.notes(), capacity.limits().notedOrders()));
     }
 
     private static boolean isNoted(Request request) {
@@ -534,7 +539,7 @@ public final class Admission {
     }
 
     private Verdict shortOfMoney(Attachment from, Request request, boolean pastBarrier) {
-        if (state.awaitsReversal(request.account, request.account)) {
+        if (state.operationChanges.awaitsReversal(request.account, request.account)) {
             return deny(from, request, Reason.RESULTS_PENDING);
         }
         return pastBarrier ? reject(from, request, Reason.INSUFFICIENT_FUNDS) : Verdict.WAIT_FOR_MONEY;

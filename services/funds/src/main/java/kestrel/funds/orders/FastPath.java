@@ -64,9 +64,11 @@ public final class FastPath {
                 && context.doubtMicros() == 0
                 && !removals.hasOverdue()
                 && !ShareRule.isCounted(
-                        state.places() + (long) requests, capacity.limits().openOrders())
+                        state.orderCounts.places() + (long) requests,
+                        capacity.limits().openOrders())
                 && !ShareRule.isCounted(
-                        state.notes() + (long) requests, capacity.limits().notedOrders())
+                        state.orderCounts.notes() + (long) requests,
+                        capacity.limits().notedOrders())
                 && receipts.isAmpleFor(requests)
                 && capacity.books().isAmpleFor(requests, state)
                 && state.balanceShares.isAmple(capacity.limits());
@@ -139,7 +141,7 @@ public final class FastPath {
     }
 
     private boolean acceptsReplace(Attachment from, Request replace, Pair pair, int likelyTarget) {
-        int target = state.subjectOf(replace, likelyTarget);
+        int target = state.orderChanges.subjectOf(replace, likelyTarget);
         return replace.target > 0
                 && (replace.isPlain() || (!isMisnamed(replace, target) && admission.misfit(replace, target) == null))
                 && admission.fundAmendment(replace, pair, target)

@@ -122,7 +122,7 @@ public final class QuoteAdmission {
         long forBids = Math.max(0, asked.need(pair, Side.BUY) - quotes.ladders.expectedLock(ladder, Side.BUY));
         long forAsks = Math.max(0, asked.need(pair, Side.SELL) - quotes.ladders.expectedLock(ladder, Side.SELL));
         if (!canLock(quote, pair, Side.BUY, forBids) || !canLock(quote, pair, Side.SELL, forAsks)) {
-            return state.awaitsReversal(quote.account, quote.account)
+            return state.operationChanges.awaitsReversal(quote.account, quote.account)
                     ? admission.deny(from, quote, Reason.RESULTS_PENDING)
                     : failPastBarrier(from, quote, Reason.INSUFFICIENT_FUNDS, pastBarrier);
         }

@@ -204,7 +204,7 @@ public final class QuoteState {
         long lock = pair.paid(side, levelPrice, lots);
         ladders.fill(ladder, side, levelPrice, price, lots);
         ladders.hold(ladder, side, -lock);
-        state.trade(account, balance, pair, side, price, lots, fee);
+        state.movements.trade(account, balance, pair, side, price, lots, fee);
         state.balances.release(balance, lock - pair.paid(side, price, lots));
     }
 
@@ -228,9 +228,9 @@ public final class QuoteState {
             ladder = ladders.add(quote.account, quote.pair);
             standIn.limit(quote.account, Quotes.ladderId(quote.pair), quote.pair, Side.BUY, TimeInForce.GTC, 0, 0)
                     .session = quote.session;
-            added = state.addOrder(standIn, state.balances.firstOf(quote.account), ticket);
+            added = state.orderChanges.addOrder(standIn, state.balances.firstOf(quote.account), ticket);
         } else {
-            state.orders.renew(standIn(quote.account, quote.pair), state.keyNumberOf(quote));
+            state.orders.renew(standIn(quote.account, quote.pair), state.orderChanges.keyNumberOf(quote));
         }
         addInFlight(ladder, pair, 1);
         forgetProtect(ladder);

@@ -101,7 +101,7 @@ public final class BalanceReads {
 
     private Reply balancesOf(Call.ReadBalances call) {
         int account = state.balances.findAccount(call.account());
-        if (state.awaitsReversal(call.account(), call.account()) || !state.balances.fits(account)) {
+        if (state.operationChanges.awaitsReversal(call.account(), call.account()) || !state.balances.fits(account)) {
             return new Reply.Failed(call.callId(), Reason.RESULTS_PENDING);
         }
         List<Balance> rows = new ArrayList<>();
@@ -113,7 +113,7 @@ public final class BalanceReads {
 
     private Reply balancePage(
             Caller caller, Call.ListBalances call, IntArrayList slots, IntPredicate isWanted, int next) {
-        if (state.awaitsReversal(caller.firstAccount(), caller.lastAccount())) {
+        if (state.operationChanges.awaitsReversal(caller.firstAccount(), caller.lastAccount())) {
             return new Reply.Failed(call.callId(), Reason.RESULTS_PENDING);
         }
         List<Balance> rows = new ArrayList<>();

@@ -157,7 +157,8 @@ public final class Feedback {
         long lots = terms.i64();
         seated[effect.seat()] = order;
         recorder.fill(order, price, lots, effect.units());
-        if ((state.orders.isTracked(order) && !state.tracked.hasRow(order)) || state.beginsToFill(order, lots)) {
+        if ((state.orders.isTracked(order) && !state.tracked.hasRow(order))
+                || state.orderChanges.beginsToFill(order, lots)) {
             boolean maker = effect.seat() == Effect.MAKER;
             recorder.noteFill(order, Stamp.micros(terms.i64()), terms.i64(), maker, price, lots, effect.units());
         }

@@ -50,7 +50,7 @@ public final class BookRoom {
 
         long openBytes(FundsState state) {
             return Arrays.stream(shards)
-                    .mapToLong(shard -> bytes(state.ordersOn(shard), state.notesOn(shard)))
+                    .mapToLong(shard -> bytes(state.orderCounts.placesOn(shard), state.orderCounts.notesOn(shard)))
                     .sum();
         }
 
@@ -83,13 +83,14 @@ public final class BookRoom {
         }
 
         private BookPlaces used(int index, FundsState state) {
-            return new BookPlaces(state.ordersOn(shards[index]), state.notesOn(shards[index])).max(taken[index]);
+            return new BookPlaces(state.orderCounts.placesOn(shards[index]), state.orderCounts.notesOn(shards[index]))
+                    .max(taken[index]);
         }
 
         boolean isCounted(int shard, boolean noted, FundsState state) {
             BookPlaces free = free(shard, noted, state);
-            long orders = state.ordersOn(shard);
-            long notes = state.notesOn(shard);
+            long orders = state.orderCounts.placesOn(shard);
+            long notes = state.orderCounts.notesOn(shard);
             return ShareRule.isCounted(openBytes(state), mostBytes)
                     || ShareRule.isCounted(orders, orders + free.orders())
                     || (noted && ShareRule.isCounted(notes, notes + free.notes()));
@@ -97,8 +98,8 @@ public final class BookRoom {
 
         boolean allows(long keyTag, int shard, boolean noted, FundsState state) {
             BookPlaces free = free(shard, noted, state);
-            long orders = state.ordersOn(shard);
-            long notes = state.notesOn(shard);
+            long orders = state.orderCounts.placesOn(shard);
+            long notes = state.orderCounts.notesOn(shard);
             return state.shares.allowsBytes(keyTag, shards, openBytes(state), mostBytes)
                     && state.shares.allowsOrderOn(shard, keyTag, orders, orders + free.orders())
                     && (!noted || state.shares.allowsNoteOn(shard, keyTag, notes, notes + free.notes()));
@@ -149,7 +150,9 @@ public final class BookRoom {
 
     /** Whether so many more orders would all be allowed on any shard, and none be charged to its key. */
     public boolean isAmpleFor(int orders, FundsState state) {
-        return !ShareRule.isCounted(bytes(state.places() + orders + 1L, state.notes() + orders + 1L), leastUnusedBytes);
+        return !ShareRule.isCounted(
+                bytes(state.orderCounts.places() + orders + 1L, state.orderCounts.notes() + orders + 1L),
+                leastUnusedBytes);
     }
 
     private Stream<Part> holdersOf(int shard) {

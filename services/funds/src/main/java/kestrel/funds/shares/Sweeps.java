@@ -43,7 +43,9 @@ public final class Sweeps {
         if (taker.tif == TimeInForce.FOK) {
             return reachOfFok(taker);
         }
-        if (state.places() < DEEP_VENUE_ORDERS || taker.tif == TimeInForce.POST_ONLY || !depth.crosses(taker)) {
+        if (state.orderCounts.places() < DEEP_VENUE_ORDERS
+                || taker.tif == TimeInForce.POST_ONLY
+                || !depth.crosses(taker)) {
             return 0;
         }
         if (state.phases.of(taker.pair).collects()) {

@@ -362,7 +362,8 @@ public final class TransferRequests {
             if (state.balances.withdrawable(balance) >= -row.units()) {
                 return null;
             }
-            if (!barrier.waitFor(row.account()).isOver() || state.awaitsReversal(row.account(), row.account())) {
+            if (!barrier.waitFor(row.account()).isOver()
+                    || state.operationChanges.awaitsReversal(row.account(), row.account())) {
                 return Reason.RESULTS_PENDING;
             }
             boolean onlyUnsettled = state.balances.available(balance) >= -row.units();

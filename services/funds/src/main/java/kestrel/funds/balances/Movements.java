@@ -1,0 +1,129 @@
+package kestrel.funds.balances;
+
+import java.util.List;
+import java.util.Objects;
+import kestrel.funds.FundsState;
+import kestrel.funds.results.Lanes;
+import kestrel.protocol.Listing;
+import kestrel.protocol.Pair;
+import kestrel.protocol.Side;
+import kestrel.protocol.Transfer;
+import kestrel.protocol.payout.Payout;
+import kestrel.protocol.payout.PayoutRecord;
+import kestrel.state.Rules;
+
+/** The changes that move money which the ledger has yet to post: trades and transfers, and then their settlement. */
+public final class Movements {
+    private final FundsState state;
+    private final Balances balances;
+    private final Lanes lanes;
+    private final Rules rules;
+
+    /** The state must have made its tables. */
+    public Movements(FundsState state) {
+        this.state = state;
+        balances = state.balances;
+        lanes = state.lanes;
+        rules = state.rules;
+    }
+
+    /** The money of a fill, which the balance pays out of its lock. */
+    public void trade(long account, int balance, Pair pair, Side side, long price, long lots, long fee) {
+        long paid = pair.paid(side, price, lots);
+        balances.pay(balance, paid);
+        lanes.addUnsettled(pair.shard(), balance, -paid);
+        move(pair.shard(), balances.open(account, pair.receivedAsset(side)), pair.received(side, price, lots) - fee);
+        if (fee != 0 && state.owns(Listing.FEE_ACCOUNT)) {
+            collectFee(pair.shard(), pair.receivedAsset(side), fee);
+        }
+    }
+
+    public void collectFee(int shard, int asset, long units) {
+        move(shard, balances.openForFees(asset), units);
+    }
+
+    /** One side of a rebate: the units are negative for the fee account. */
+    public void moveRebate(int shard, long account, int asset, long units) {
+        move(shard, balances.open(account, asset), units);
+    }
+
+    /** The units are a sum of postings of one sign, and of movements that were all made under the same rules. */
+    public void settle(int lane, int balance, long units) {
+        boolean isEarlier = lanes.earlierLeft(lane) > 0;
+        if (isEarlier && lane == state.listing().transferLane()) {
+            return;
+        }
+        if (!isEarlier && units > 0) {
+            balances.addCredits(balance, -units);
+        } else if (isEarlier && rules.countAllUnsettled()) {
+            balances.settleEarlier(balance, units);
+        }
+        balances.settle(balance, units);
+        lanes.addUnsettled(lane, balance, -units);
+    }
+
+    public void transfer(int batch, long account, int asset, long units) {
+        depositOrWithdraw(account, asset, units);
+        state.batches.countRow(batch);
+    }
+
+    /** Goes before {@link #transfer}, for one that has an id. */
+    public void noteTransfer(int batch, Transfer transfer) {
+        state.payouts.countTransfer();
+        if (transfer.awaitsWitness) {
+            Payout.Source source = new Payout.Source(
+                    state.listing().assets().get(transfer.asset),
+                    transfer.reference,
+                    state.batches.contents(batch),
+                    transfer.keyId);
+            state.payouts.enqueue(new Payout(
+                    Objects.requireNonNull(transfer.id),
+                    transfer.account,
+                    -transfer.units,
+                    state.batches.nextRow(batch),
+                    source));
+        }
+    }
+
+    public void readPayouts(PayoutRecord record) {
+        state.payouts.read(record, state::owns, account -> {
+            // A restore has cancelled every order already.
+            if (!state.reopening.isAwaited()) {
+                state.clearings.follow(List.of(), List.of(account));
+            }
+        });
+    }
+
+    public void rebook(long serial, int asset) {
+        Payout payout = state.payouts.owed.book(serial);
+        depositOrWithdraw(payout.account(), asset, -payout.units());
+    }
+
+    public void passRow(int batch) {
+        state.batches.passRow(batch, state.listing().splits().size());
+    }
+
+    /** For a movement of the transfer lane. */
+    public void moveDirectly(long account, int asset, long units) {
+        int balance = balances.open(account, asset);
+        if (rules.countAllUnsettled()) {
+            move(state.listing().transferLane(), balance, units);
+        } else {
+            balances.receive(balance, units);
+        }
+    }
+
+    private void depositOrWithdraw(long account, int asset, long units) {
+        moveDirectly(account, asset, units);
+        balances.addNetDeposit(asset, units);
+        lanes.move(state.listing().transferLane(), 1);
+    }
+
+    private void move(int lane, int balance, long units) {
+        balances.move(balance, units);
+        lanes.addUnsettled(lane, balance, units);
+        if (units > 0 && rules.countAllUnsettled()) {
+            balances.addCredits(balance, units);
+        }
+    }
+}

@@ -95,7 +95,7 @@ public final class Host {
         this.mesh = mesh;
         this.data = data;
         upstreams = new Upstreams(mesh);
-        stageMarks = new StageMarks(mesh);
+        stageMarks = upstreams.stageMarks;
         Tuning tuning = mesh.spec().tuning();
         snapshotPace = new Throttle(tuning.get(Setting.SNAPSHOT_BYTES_PER_SECOND));
         routineScrubPace = new Throttle(tuning.get(Setting.SCRUB_BYTES_PER_SECOND));

@@ -359,6 +359,9 @@ final class Orderer implements LogAuthor {
     private void append(long micros, int source) {
         long stamp = Stamp.next(log.lastStamp(), micros, source);
         long epoch = leader.epoch();
+        if (!taken.isEmpty()) {
+            group.host.stageMarks.onOrdered(stamp, taken.getLast());
+        }
         OrderMachine.writeBody(taken, copies, sourceCount, entry.body);
         taken.clear();
         copies.clear();

@@ -5,6 +5,7 @@ import java.util.Objects;
 import java.util.function.LongConsumer;
 import kestrel.log.Cursor;
 import kestrel.pipeline.health.DiskUse;
+import kestrel.pipeline.health.StageMarks;
 import kestrel.pipeline.mesh.Leaders;
 import kestrel.pipeline.mesh.Link;
 import kestrel.pipeline.spec.Setting;
@@ -472,6 +473,7 @@ final class Sequencer implements LogAuthor {
         if (seals) {
             lastStamp = Stamp.next(round.stampFloor, round.micros, group.partition);
             round.stamp = lastStamp;
+            group.host.stageMarks.onBatch(StageMarks.Point.SEALED, lastStamp);
             feedback.log(round);
             sealedAt = nowNanos;
             awaited = false;
@@ -547,6 +549,7 @@ final class Sequencer implements LogAuthor {
         Invariant.check(state.position() == log.log.end(), "a batch follows the entry that the state had reached");
         long epoch = leader.epoch();
         BatchWriter.writeHeader(epoch, log.log.end() - log.commit(), entry.clear());
+        group.host.stageMarks.onBatch(StageMarks.Point.DECIDED, sealed.stamp);
         log.append(sealed.stamp, payload.wrap(entry.raw(sealed.batch)));
         state.reach(log.log.end(), log.log.endChain(), sealed.stamp, epoch, sealed.venue);
         replies.hold(sealed.replies, log.log.end());

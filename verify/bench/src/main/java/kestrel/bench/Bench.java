@@ -2,6 +2,7 @@ package kestrel.bench;
 
 import java.time.Duration;
 import java.util.List;
+import kestrel.bench.stages.StageTimes;
 import kestrel.bench.workload.Workload;
 import kestrel.cluster.CommandException;
 import kestrel.cluster.Progress;
@@ -44,7 +45,7 @@ public final class Bench {
                 return run.finish();
             }
             try (StageTimes stages = new StageTimes(target)) {
-                var journeys = run.load().recordJourneys();
+                var journeys = run.recordJourneys();
                 run.measure(time);
                 stages.report(journeys.get(), (name, means) -> {
                     Progress.say(name + ": " + means);

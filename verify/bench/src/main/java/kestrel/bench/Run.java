@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 import kestrel.bench.api.ApiEndpoints;
 import kestrel.bench.api.ApiKind;
 import kestrel.bench.api.PlacedOrders;
@@ -18,6 +19,7 @@ import kestrel.bench.load.Guest;
 import kestrel.bench.load.Load;
 import kestrel.bench.load.LoadPlan;
 import kestrel.bench.load.Origin;
+import kestrel.bench.load.SampledRequests.Journey;
 import kestrel.bench.workload.Population;
 import kestrel.bench.workload.TrafficPlan;
 import kestrel.checker.FinalState;
@@ -165,6 +167,10 @@ public final class Run implements AutoCloseable {
     /** Only for a run that sends from this machine, as fault scenarios do. */
     public Load load() {
         return (Load) load;
+    }
+
+    Supplier<List<Journey>> recordJourneys() {
+        return load.recordJourneys();
     }
 
     public Population population() {

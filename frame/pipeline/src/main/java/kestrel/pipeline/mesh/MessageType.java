@@ -103,7 +103,7 @@ public enum MessageType {
     ASK_PROCESS_ID,
     /** From a funds member: the named process has been killed, though its connections are still open. */
     ENDING,
-    /** Asks a process when it passed on a sample of batches, and has it go on noting that or stop. */
+    /** Asks a process for its clock, or when batches passed through it, and has it go on noting that or stop. */
     STAGE_MARKS,
     /** Between all funds members, while a partition is being added: how far the sender has got. */
     SPLIT_REPORT,

@@ -53,7 +53,7 @@ public record StreamSpec(
         return lane == WHOLE_WITH_ARCHIVE ? 8 << 20 : 512 << 10;
     }
 
-    boolean wantsAllOf(long stamp) {
+    public boolean wantsAllOf(long stamp) {
         return (partitions >>> Stamp.partition(stamp) & 1) != 0;
     }
 

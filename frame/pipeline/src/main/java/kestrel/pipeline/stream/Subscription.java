@@ -6,6 +6,7 @@ import kestrel.log.Cursor;
 import kestrel.log.Entry;
 import kestrel.log.Log;
 import kestrel.pipeline.Host;
+import kestrel.pipeline.health.StageMarks;
 import kestrel.pipeline.mesh.Link;
 import kestrel.pipeline.mesh.MessageType;
 import kestrel.pipeline.mesh.SendPacer;
@@ -246,7 +247,7 @@ final class Subscription {
             Decoder payload = entry.read(block, position).payload();
             if (narrow(entry.stamp(), payload)) {
                 StreamBuffer.writeEntry(entry, payload, entries);
-                host.stageMarks.onSent(spec, entry.stamp());
+                host.stageMarks.onEntry(StageMarks.Point.SENT, spec, entry.stamp());
             }
             position = entry.end();
         }

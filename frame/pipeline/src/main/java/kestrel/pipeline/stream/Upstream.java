@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import kestrel.log.Cursor;
+import kestrel.pipeline.health.StageMarks;
 import kestrel.platform.Agent;
 import kestrel.platform.RarePath;
 import kestrel.protocol.Decoder;
@@ -95,6 +96,7 @@ public final class Upstream {
     }
 
     public void advance() {
+        all.stageMarks.onEntry(StageMarks.Point.TAKEN, spec, buffer.stamp());
         buffer.advance();
         stir();
     }

@@ -7,6 +7,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import kestrel.log.Cursor;
+import kestrel.pipeline.health.StageMarks;
 import kestrel.pipeline.mesh.Link;
 import kestrel.pipeline.mesh.Mesh;
 import kestrel.pipeline.mesh.MessageType;
@@ -17,6 +18,8 @@ import org.jspecify.annotations.Nullable;
 /** All the streams that a process consumes. Most turns concern few of them, and step only those. */
 public final class Upstreams implements Agent {
     private static final long SWEEP_NANOS = 10_000_000;
+
+    public final StageMarks stageMarks;
 
     private final Mesh mesh;
     private final List<Upstream> streams = new ArrayList<>();
@@ -33,6 +36,7 @@ public final class Upstreams implements Agent {
 
     public Upstreams(Mesh mesh) {
         this.mesh = mesh;
+        stageMarks = new StageMarks(mesh);
         mesh.onLinkChange(_ -> sweepNow());
         mesh.on(MessageType.STREAM_DATA, (_, message) -> {
             UpstreamReplica copy = addressee(message);

@@ -12,6 +12,8 @@ enum Command {
     PLACE_DEEP_ORDERS,
     START,
     RAMP_UP,
+    RECORD_JOURNEYS,
+    TELL_JOURNEYS,
     STOP_AT,
     FINISH_SCHEDULE,
     DRAIN,

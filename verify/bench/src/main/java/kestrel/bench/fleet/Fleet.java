@@ -26,6 +26,7 @@ import kestrel.bench.load.Generators;
 import kestrel.bench.load.Load;
 import kestrel.bench.load.LoadPlan;
 import kestrel.bench.load.Origin;
+import kestrel.bench.load.SampledRequests.Journey;
 import kestrel.checker.ParallelChecker;
 import kestrel.checker.RecordingMerger;
 import kestrel.client.Client;
@@ -138,6 +139,14 @@ public final class Fleet implements Generators {
     @Override
     public void rampUp(Duration warmUp) {
         askEach(Command.RAMP_UP, (_, out) -> out.i64(warmUp.toNanos()));
+    }
+
+    @Override
+    public Supplier<List<Journey>> recordJourneys() {
+        ask(Command.RECORD_JOURNEYS);
+        return () -> ask(Command.TELL_JOURNEYS).stream()
+                .flatMap(answer -> answer.list(Journey::read).stream())
+                .toList();
     }
 
     @Override

@@ -11,6 +11,7 @@ import java.util.Objects;
 import java.util.UUID;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Supplier;
 import kestrel.bench.Summary;
 import kestrel.bench.Target;
 import kestrel.bench.api.ApiEndpoints;
@@ -18,6 +19,7 @@ import kestrel.bench.api.ApiKind;
 import kestrel.bench.load.Load;
 import kestrel.bench.load.LoadPlan;
 import kestrel.bench.load.Origin;
+import kestrel.bench.load.SampledRequests.Journey;
 import kestrel.checker.Recording;
 import kestrel.cluster.CommandException;
 import kestrel.cluster.Progress;
@@ -38,6 +40,7 @@ public final class Generator {
     private final Origin origin;
     private final List<Recording> recordings = new CopyOnWriteArrayList<>();
     private @Nullable Load load;
+    private Supplier<List<Journey>> journeys = List::of;
     private int firstThread;
     private volatile boolean hasEnded;
 
@@ -149,6 +152,8 @@ public final class Generator {
             case PLACE_DEEP_ORDERS -> load().placeDeepOrders();
             case START -> load().start(question.i64() - offsetNanos, question.i64() - offsetNanos, question.flag());
             case RAMP_UP -> load().rampUp(Duration.ofNanos(question.i64()));
+            case RECORD_JOURNEYS -> journeys = load().recordJourneys();
+            case TELL_JOURNEYS -> answer.list(journeys.get(), (journey, to) -> journey.write(to, offsetNanos));
             case STOP_AT -> load().stopAt(question.i64() - offsetNanos);
             case FINISH_SCHEDULE -> answer.flag(load().finishSchedule(Duration.ofNanos(question.i64())));
             case DRAIN -> answer.flag(load().drain());

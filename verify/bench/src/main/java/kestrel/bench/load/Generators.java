@@ -4,6 +4,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import kestrel.bench.Summary;
 import kestrel.checker.ParallelChecker;
 import kestrel.client.Client;
@@ -31,6 +32,9 @@ public interface Generators extends AutoCloseable {
 
     /** Just after the start: raises the rate in steps during the first half of the warm-up. */
     void rampUp(Duration warmUp);
+
+    /** Has the senders keep a sample of their requests' times from now on. The supplier fetches it. */
+    Supplier<List<SampledRequests.Journey>> recordJourneys();
 
     void stopAt(long nanos);
 

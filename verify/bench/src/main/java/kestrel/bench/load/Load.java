@@ -198,7 +198,7 @@ public final class Load implements Generators {
         };
     }
 
-    /** Has the senders keep a sample of their requests' times from now on. The supplier fetches it. */
+    @Override
     public Supplier<List<SampledRequests.Journey>> recordJourneys() {
         List<SampledRequests> samples =
                 Stream.generate(SampledRequests::new).limit(lanes.size()).toList();

@@ -136,7 +136,7 @@ public final class Connection {
      * So where the client may go on with its numbers, the Logout comes from outside the session.
      */
     void refuseLogon(String venue, String firm, long logonSeq, String why) {
-        turnAway(logonSeq > 1 && !LogonRules.needsReset(why) ? Kestrel.REFUSING_COMP_ID : venue, firm, 1, why);
+        turnAway(logonSeq > 1 && !SessionOpener.needsReset(why) ? Kestrel.REFUSING_COMP_ID : venue, firm, 1, why);
     }
 
     /** A Logout that no session store records, for a peer that has no session to carry on. */

@@ -308,7 +308,7 @@ final class Executions {
         execution.setCause(event);
         execution.firstTrade = execution.order.filled() == 0 ? 0 : firstTrade;
         reversals.onReport(execution);
-        if (event.missed == null && store.predatesReports(event.shard, event.position)) {
+        if (event.missed == null && store.cursor.predatesReports(event.shard, event.position)) {
             return NO_REPORT;
         }
         return store.send(execution);

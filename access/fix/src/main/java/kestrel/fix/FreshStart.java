@@ -71,7 +71,7 @@ final class FreshStart {
 
     /** Whether the Logon cannot go on from the store's cursor. A trading session has no orders in accounts that it adds. */
     boolean isNeeded(MessageStore store, long history) {
-        return store.cursor() == null
+        return store.cursor.get() == null
                 || store.history() != history
                 || (logon.reset() && store.tableState() == TableState.LEDGER_AWAY)
                 || (logon.isDropCopy() && !store.accounts().hasSameMembers(logon.accounts()));
@@ -89,7 +89,7 @@ final class FreshStart {
                                         .limit(OrderListing.FEW_ACCOUNTS + 1)
                                         .boxed())
                         : store.accountsEverInUse().stream()
-                                .filter(account -> store.cursor() != null
+                                .filter(account -> store.cursor.get() != null
                                         && logon.accounts().contains(account)))
                 .distinct()
                 .limit(OrderListing.FEW_ACCOUNTS + 1)
@@ -146,7 +146,7 @@ final class FreshStart {
         Found start = requireNonNull(found);
         found = null;
         int shards = start.present.shards();
-        ReportCursor last = store.cursor();
+        ReportCursor last = store.cursor.get();
         ReportCursor from = new ReportCursor(shards).inHistory(store.history());
         ReportCursor unreported = last == null ? new ReportCursor(shards) : last.copy();
         for (int shard = 0; shard < shards; shard++) {

@@ -72,7 +72,7 @@ final class Inbound {
         this.store = store;
         this.outbound = outbound;
         this.listener = listener;
-        expected = store.decidedSeq() + 1;
+        expected = store.incoming.decidedSeq() + 1;
         if (logon.seq() == expected) {
             expected++;
         } else {
@@ -90,7 +90,7 @@ final class Inbound {
         if (logon.reset()) {
             reply.put(FIX44Tags.ResetSeqNumFlag, 'Y');
         }
-        long expected = store.decidedSeq() + 1;
+        long expected = store.incoming.decidedSeq() + 1;
         return logon.nextExpected() == 0
                 ? reply
                 : reply.put(FIX44Tags.NextExpectedMsgSeqNum, logon.seq() == expected ? expected + 1 : expected);
@@ -167,7 +167,7 @@ final class Inbound {
                 listener.onReset(message);
             } else if (resetsOwn || inTurn) {
                 // A gap fill that stands in for an answered message speaks for the numbers after it too.
-                if (!store.isAnswered(seq) || type == FIX44MsgTypes.SequenceReset) {
+                if (!store.incoming.isAnswered(seq) || type == FIX44MsgTypes.SequenceReset) {
                     onExpected(message, type, seq);
                 }
             } else if (seq > expected) {
@@ -184,9 +184,9 @@ final class Inbound {
 
     /** Counts a message as answered, and returns whether it had not been. */
     boolean useUp(long seq) {
-        boolean isNew = seq >= expected && !store.isAnswered(seq);
+        boolean isNew = seq >= expected && !store.incoming.isAnswered(seq);
         if (isNew) {
-            store.noteAnswered(seq);
+            store.incoming.noteAnswered(seq);
         }
         if (seq == expected) {
             expected++;
@@ -298,7 +298,7 @@ final class Inbound {
                 .put(FIX44Tags.SessionRejectReason, (long) invalid.fault.code)
                 .put(FIX44Tags.Text, invalid.getMessage()));
         if (inTurn) {
-            store.noteAnswered(seq);
+            store.incoming.noteAnswered(seq);
         }
         if (invalid.fault == Fault.COMP_ID || invalid.fault == Fault.TIME) {
             context.logOut(invalid.getMessage());

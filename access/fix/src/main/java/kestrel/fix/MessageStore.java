@@ -2,29 +2,20 @@ package kestrel.fix;
 
 import static kestrel.state.RecordTable.NONE;
 
-import java.util.Arrays;
-import java.util.BitSet;
-import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.NavigableSet;
-import java.util.SequencedSet;
 import java.util.Set;
 import java.util.SplittableRandom;
-import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import kestrel.fix.StoreReader.Baseline;
 import kestrel.protocol.Action;
 import kestrel.protocol.Decoder;
 import kestrel.protocol.Encoder;
 import kestrel.protocol.History;
-import kestrel.protocol.Listing;
 import kestrel.protocol.MalformedException;
 import kestrel.protocol.Request;
-import kestrel.protocol.Stamp;
 import kestrel.protocol.client.Accounts;
 import kestrel.protocol.client.ReportCursor;
 import org.jspecify.annotations.Nullable;
@@ -35,20 +26,19 @@ import org.jspecify.annotations.Nullable;
  * gateway loads the session store next neither repeats nor skips a report.
  */
 final class MessageStore {
-    private static final long NOWHERE = Long.MAX_VALUE;
     private static final int LEAST_RESTATED_BYTES = 2 << 10;
 
     /** The first had no stamps, labels or state of the table. The second had no history, sent orders or events' times.
      * The third had no delivery, origins or passing names, and less in a row. */
     static final int FORMAT_VERSION = 4;
 
-    /** A session's short numbers change only when funds evicts it, so older ones are long finished with. */
-    private static final int MAX_SENDERS = 4 * Stamp.MAX_PARTITIONS;
-
     /** The client had every message up to {@code outSeq} when it sent the one numbered {@code inSeq}. */
     private record Confirmation(long outSeq, long inSeq) {}
 
     final SessionStore sessionStore;
+    final IncomingNumbers incoming;
+    final Senders senders;
+    final StoredCursor cursor;
     final OrderTable orders;
     final OrderNames names;
     final MassScopes scopes;
@@ -59,41 +49,19 @@ final class MessageStore {
     private final SessionContext context;
     private final RandomGenerator random;
     private final StoredMessages messages;
-    private final NavigableSet<Long> answered = new TreeSet<>();
-    private final SequencedSet<Long> senders = new LinkedHashSet<>();
-    /** The partitions that have had a sender. */
-    private final BitSet attached = new BitSet();
     /** Whether orders may be on their way that a release before 0.3.0 sent, with no note on the session store. */
     private final boolean predatesSentOrders;
 
-    /** For each shard, the position up to which events are from before the session's reports began. */
-    private final long[] reportsFrom;
-
-    /** For each shard, where on the session store its present cursor was first written. */
-    private final long[] startedAt;
-
     private Accounts accounts = Accounts.none();
-    private ReportCursor recorded;
-    private @Nullable ReportCursor cursor;
 
     /** The last that this connection has written since the last restatement began. */
     private @Nullable Baseline baseline;
 
-    private long sendersEnd;
     private long nextSeq = 1;
-    private long decidedSeq;
-    /** Drawn whenever the sequences start, so that a number that comes round again has another origin. */
-    private int firstOrigin;
-    /** The MsgSeqNum of the Logon with which the origins began, or zero. */
-    private long firstOriginSeq;
-    /** The MsgSeqNum of the Logon with which these sequences began, if they may have been another key's. */
-    private long firstLogonSeq;
     /** One that waits for the requests before it to be decided. */
     private @Nullable Confirmation confirmation;
 
     private boolean idle;
-    /** The MsgSeqNum of the first Logon after a release before 0.3.0 had the session, or zero. */
-    private long upgradeSeq;
 
     private long history = History.FIRST;
     private TableState tableState = TableState.EXACT;
@@ -114,8 +82,9 @@ final class MessageStore {
         orders = new OrderTable(sessionStore, this::nextSeq, trades, salt);
         names = orders.names;
         messages = new StoredMessages(sessionStore);
-        recorded = new ReportCursor(context.markets().listing().shards());
-        reportsFrom = new long[recorded.shards()];
+        incoming = new IncomingNumbers(sessionStore);
+        senders = new Senders(sessionStore);
+        cursor = new StoredCursor(sessionStore, context.markets().listing().shards());
         for (StoreReader record = new StoreReader(sessionStore, sessionStore.start()); record.next(); ) {
             if (record.kind == SessionStoreRecord.EXECUTION) {
                 Execution report = record.execution();
@@ -136,10 +105,8 @@ final class MessageStore {
         if (loadedVersion < FORMAT_VERSION) {
             delivery.onSent(nextSeq - 1);
         }
-        predatesSentOrders = loadedVersion < 3 || upgradeSeq > 0;
-        startedAt = new long[recorded.transferLane() + 1];
-        Arrays.setAll(startedAt, shard -> isRecorded(shard) ? sessionStore.start() : NOWHERE);
-        cursor = isNew() || !isAnyShardStarted() ? null : recorded.copy().inHistory(history);
+        predatesSentOrders = loadedVersion < 3 || incoming.predatesUpgrade(0);
+        cursor.finishLoad(history);
         tableState = loadedVersion == 1 ? TableState.OLD_ROWS : tableState;
     }
 
@@ -147,9 +114,7 @@ final class MessageStore {
     void resume(long logonSeq) {
         delivery.resume(nextSeq);
         if (loadedVersion != FORMAT_VERSION) {
-            firstOrigin = random.nextInt();
-            firstOriginSeq = logonSeq;
-            upgradeSeq = loadedVersion < 3 ? logonSeq : upgradeSeq;
+            incoming.upgradeAt(logonSeq, loadedVersion, random.nextInt());
             upgrade();
             restate();
         }
@@ -159,24 +124,17 @@ final class MessageStore {
     void resetIn(long current, Supplier<PlainMessage> reply) {
         if (history != current) {
             history = current;
-            cursor = null;
+            cursor.clear();
             senders.clear();
-            attached.clear();
             orders.clearInFlight();
             ended.clear();
             quoted.clear();
             earlierRejects.clear();
             delivery.restart();
             delivery.onSent(nextSeq - 1);
-            Arrays.fill(startedAt, NOWHERE);
         }
         upgrade();
         reset(reply);
-    }
-
-    /** Whether a release before 0.3.0 may have had the first copy of this incoming message. */
-    boolean predatesUpgrade(long seq) {
-        return seq < upgradeSeq;
     }
 
     long history() {
@@ -189,11 +147,6 @@ final class MessageStore {
 
     long nextSeq() {
         return nextSeq;
-    }
-
-    /** Every incoming message up to this one has been accepted by the venue, or has its answer on the session store. */
-    long decidedSeq() {
-        return decidedSeq;
     }
 
     /** Whether the session ended with no order open or on its way, so that the logs hold nothing for it since. */
@@ -214,43 +167,11 @@ final class MessageStore {
         return accounts;
     }
 
-    /** Null if reports have never started. */
-    @Nullable
-    ReportCursor cursor() {
-        return cursor;
-    }
-
-    /** Whether a durable block holds a cursor for the shard. Otherwise its events could be missed after a failover. */
-    boolean isStarted(int shard) {
-        return startedAt[shard] < sessionStore.durable();
-    }
-
-    /**
-     * Whether one of the session's connections sent the request. A partition that is added inherits its parent's short numbers,
-     * but gives away those that the parent hands out afterwards, so a number alone is not always proof.
-     */
+    /** Whether one of the session's connections sent the request. */
     boolean isOwn(Request accepted, boolean continued) {
-        Listing listing = context.markets().listing();
         boolean isNoted = accepted.action == Action.NEW && !continued && !predatesSentOrders;
-        if (isNoted && !orders.isSent(accepted.account, accepted.clientOrderId)) {
-            return false;
-        }
-        // The request may be from before its account moved to a new partition.
-        for (int splits = listing.splits().size(); splits >= 0; splits--) {
-            int partition = listing.partitionOf(accepted.account, splits);
-            if (senders.contains(sender(partition, accepted.session))) {
-                return true;
-            }
-            if (!isNoted && attached.get(partition)) {
-                return false;
-            }
-        }
-        return false;
-    }
-
-    /** Where the last record of a sender ends. No request may reach funds before it. */
-    long sendersEnd() {
-        return sendersEnd;
+        return (!isNoted || orders.isSent(accepted.account, accepted.clientOrderId))
+                && senders.mayHaveSent(accepted, isNoted, context.markets().listing());
     }
 
     /** Those of its present accounts with orders or ladders of this session that are open, or have not had their first report. */
@@ -277,40 +198,6 @@ final class MessageStore {
         };
     }
 
-    /** The {@link kestrel.protocol.Request#origin} of every copy of this incoming message. None is read before the Logon's reply is durable. */
-    int originOf(long seq) {
-        return (firstOrigin + (int) seq) | Integer.MIN_VALUE;
-    }
-
-    /** Its {@link kestrel.protocol.Request#sequence}. */
-    long sequenceOf(long seq) {
-        return ((long) (firstOrigin >>> 2) << Integer.SIZE) + seq;
-    }
-
-    /** After {@link #resetIn}. An engine may bring its numbers from a session that this session store knows nothing of. */
-    void beginAt(long logonSeq) {
-        firstOriginSeq = logonSeq;
-        firstLogonSeq = sessionStore.mayHavePredecessor() ? logonSeq : 0;
-    }
-
-    /** Whether this incoming message may have been sent, and answered, under another key. */
-    boolean predatesSession(long seq) {
-        return seq < firstLogonSeq;
-    }
-
-    /** Whether an earlier release, or another session, may have sent this incoming message to funds without its origin. */
-    boolean predatesOrigins(long seq) {
-        return seq < firstOriginSeq;
-    }
-
-    boolean isAnswered(long seq) {
-        return !answered.isEmpty() && answered.contains(seq);
-    }
-
-    int answeredAhead() {
-        return answered.size();
-    }
-
     /**
      * Starts both sequences again, with the reply to the Logon. Orders and the cursor stay. What was not sent follows under new
      * numbers, and so does what may not have been, marked as PossResend.
@@ -321,13 +208,8 @@ final class MessageStore {
                 .map(message -> delivery.of(message.seq()) == Delivery.Sent.NEVER ? message : message.asPossResend())
                 .toList();
         nextSeq = 1;
-        decidedSeq = 0;
-        firstOrigin = random.nextInt();
-        firstOriginSeq = 0;
-        firstLogonSeq = 0;
-        upgradeSeq = 0;
+        incoming.restart(random.nextInt());
         confirmation = null;
-        answered.clear();
         scopes.dropThrough(Long.MAX_VALUE);
         delivery.restart();
         names.renumber(owed.size() + 1L);
@@ -340,13 +222,11 @@ final class MessageStore {
     /** Reports go on from somewhere else, for these accounts. Events up to {@code unreported} only change the table. */
     void startAfresh(Accounts wanted, ReportCursor from, ReportCursor unreported) {
         accounts = wanted;
-        cursor = from;
+        cursor.startAfresh(from, unreported);
         tableState = TableState.EXACT;
         orders.dropSent(wanted::contains);
         quoted.dropDecidedBy(quoted.mark(), wanted);
         quoted.assumeOwn();
-        Arrays.setAll(reportsFrom, unreported::position);
-        Arrays.fill(startedAt, NOWHERE);
         restate();
     }
 
@@ -367,29 +247,9 @@ final class MessageStore {
         return !before.equals(after);
     }
 
-    /** Whether an event at this place in a shard's log happened before the session's reports began. */
-    boolean predatesReports(int shard, long position) {
-        return position <= reportsFrom[shard];
-    }
-
-    /** The store reads the cursor as it seals a block, which must be between two frames of reports. */
-    void follow(ReportCursor live) {
-        cursor = live;
-    }
-
     void setIdle(boolean value) {
         changed |= idle != value;
         idle = value;
-    }
-
-    void addSender(int partition, int shortSession) {
-        long sender = sender(partition, shortSession);
-        if (!senders.contains(sender)) {
-            logNumber(SessionStoreRecord.SENDER, sender);
-            sendersEnd = sessionStore.end();
-            context.wake();
-        }
-        addSender(sender);
     }
 
     void send(PlainMessage message) {
@@ -412,12 +272,6 @@ final class MessageStore {
         sessionStore.set(position, Execution.WORKING);
     }
 
-    /** Notes that the message just sent answers an incoming one, which must not be acted on if it comes again. */
-    void noteAnswered(long seq) {
-        answered.add(seq);
-        logNumber(SessionStoreRecord.ANSWERED, seq);
-    }
-
     /** The client had every message up to {@code outSeq} when it sent the one numbered {@code inSeq}. */
     void confirm(long outSeq, long inSeq) {
         delivery.onConfirmed(outSeq);
@@ -426,11 +280,11 @@ final class MessageStore {
 
     /** Whether a block is due although nothing is to be sent. {@code lazily} leaves out mere movement. */
     boolean hasNews(long decided, boolean lazily) {
-        boolean news = changed || delivery.isDue() || sessionStore.hasUnsealed() || (!lazily && decided != decidedSeq);
-        for (int shard = 0; !news && cursor != null && shard <= cursor.transferLane(); shard++) {
-            news = cursor.position(shard) != recorded.position(shard) && !(lazily && isRecorded(shard));
-        }
-        return news;
+        return changed
+                || delivery.isDue()
+                || sessionStore.hasUnsealed()
+                || (!lazily && decided > incoming.decidedSeq())
+                || cursor.hasMoved(lazily);
     }
 
     int historyBytes() {
@@ -439,8 +293,8 @@ final class MessageStore {
 
     /** Returns whether the messages have been moved, which they are only if {@code mayMove}. */
     boolean seal(long decided, boolean mayMove) {
-        setDecided(Math.max(decided, decidedSeq));
-        if (confirmation != null && confirmation.inSeq <= decidedSeq) {
+        setDecided(Math.max(decided, incoming.decidedSeq()));
+        if (confirmation != null && confirmation.inSeq <= incoming.decidedSeq()) {
             names.expire(confirmation.outSeq);
             confirmation = null;
         }
@@ -473,7 +327,7 @@ final class MessageStore {
         rowToRestate = orders.restate(rowToRestate, bytes);
         restatedRowBytes += sessionStore.end() - start;
         if (rowToRestate == NONE) {
-            logNumber(SessionStoreRecord.ROWS_RESTATED, restatedRowBytes);
+            sessionStore.writeNumber(SessionStoreRecord.ROWS_RESTATED, restatedRowBytes);
             messages.onRowsRestated(restatedRowBytes);
         }
     }
@@ -563,10 +417,10 @@ final class MessageStore {
         useBaseline(null);
         Encoder out = sessionStore.begin(kind).u8(FORMAT_VERSION).varint(nextSeq);
         accounts.write(out);
-        out.varint(history).varint(upgradeSeq).i32(firstOrigin);
+        incoming.writeOrigins(out.varint(history));
         sessionStore.finish();
-        senders.forEach(sender -> logNumber(SessionStoreRecord.SENDER, sender));
-        answered.forEach(seq -> logNumber(SessionStoreRecord.ANSWERED, seq));
+        senders.restate();
+        incoming.restateAnswered();
         if (kind == SessionStoreRecord.RESTATEMENT) {
             orders.restate(1, Long.MAX_VALUE);
         }
@@ -574,39 +428,14 @@ final class MessageStore {
         scopes.restate();
         quoted.restate();
         delivery.restate(sessionStore);
-        for (int shard = 0; shard < reportsFrom.length; shard++) {
-            if (cursor != null && reportsFrom[shard] > Math.max(0, cursor.position(shard))) {
-                sessionStore
-                        .begin(SessionStoreRecord.REPORTS_FROM)
-                        .varint(shard)
-                        .varint(reportsFrom[shard]);
-                sessionStore.finish();
-            }
-        }
-        recorded = new ReportCursor(recorded.shards());
+        cursor.restate();
     }
 
     private void logProgress() {
-        Encoder out = sessionStore
-                .begin(SessionStoreRecord.PROGRESS)
-                .varint(nextSeq)
-                .varint(decidedSeq)
-                .flag(idle);
-        out.code(tableState).varint(firstOriginSeq).varint(firstLogonSeq);
-        for (int shard = 0; cursor != null && shard <= cursor.transferLane(); shard++) {
-            long stamp = recorded.stamp(shard);
-            if (cursor.position(shard) > recorded.position(shard) || cursor.stamp(shard) > stamp) {
-                recorded.advance(shard, cursor);
-                startedAt[shard] = Math.min(startedAt[shard], sessionStore.end());
-                out.varint(shard).varint(recorded.position(shard)).i32(recorded.chain(shard));
-                out.signed(recorded.stamp(shard) - stamp).flag(recorded.isInGap(shard));
-            }
-        }
-        sessionStore.finish();
-    }
-
-    private void logNumber(SessionStoreRecord kind, long number) {
-        sessionStore.begin(kind).varint(number);
+        Encoder out =
+                sessionStore.begin(SessionStoreRecord.PROGRESS).varint(nextSeq).varint(incoming.decidedSeq());
+        incoming.writeLogons(out.flag(idle).code(tableState));
+        cursor.writeMoves(out);
         sessionStore.finish();
     }
 
@@ -615,7 +444,7 @@ final class MessageStore {
             case RESTATEMENT, GRADUAL_RESTATEMENT -> {
                 loadedVersion = in.u8();
                 if (loadedVersion > FORMAT_VERSION) {
-                    throw new MalformedException("the tape has another format");
+                    throw new MalformedException("the session store has another format");
                 }
                 if (kind == SessionStoreRecord.RESTATEMENT) {
                     messages.onRestatement(position, in.varint());
@@ -624,12 +453,9 @@ final class MessageStore {
                 }
                 accounts = Accounts.read(in);
                 history = loadedVersion > 2 ? in.varint() : History.FIRST;
-                upgradeSeq = loadedVersion > 2 ? in.varint() : 0;
-                firstOrigin = loadedVersion > 3 ? in.i32() : 0;
-                senders.clear();
-                answered.clear();
-                Arrays.fill(reportsFrom, 0);
-                recorded = new ReportCursor(recorded.shards());
+                incoming.loadOrigins(in, loadedVersion);
+                senders.onRestatementLoaded();
+                cursor.onRestatementLoaded();
             }
             case PROGRESS -> {
                 nextSeq = in.varint();
@@ -640,18 +466,14 @@ final class MessageStore {
                     in.flag();
                 }
                 tableState = loadedVersion > 1 ? TableState.ofCode(in.u8(), loadedVersion) : TableState.EXACT;
-                firstOriginSeq = loadedVersion > 3 ? in.varint() : 0;
-                firstLogonSeq = loadedVersion > 3 ? in.varint() : 0;
-                while (in.hasRemaining()) {
-                    loadPlace(in.count(), in);
-                }
+                incoming.loadLogons(in, loadedVersion);
+                cursor.loadMoves(in, loadedVersion);
             }
-            // Earlier formats had a count of splits above the partition.
-            case SENDER -> addSender(in.varint() % sender(Stamp.MAX_PARTITIONS, 0));
+            case SENDER -> senders.load(in);
             case ROWS_RESTATED -> messages.onRowsRestated(in.varint());
-            case ANSWERED -> answered.add(in.varint());
+            case ANSWERED -> incoming.loadAnswered(in);
             case DELIVERY -> delivery.load(in);
-            case REPORTS_FROM -> reportsFrom[in.count()] = in.varint();
+            case REPORTS_FROM -> cursor.loadReportsFrom(in);
             default -> {}
         }
         orders.load(kind, in, loadedVersion);
@@ -664,42 +486,8 @@ final class MessageStore {
         earlierRejects.load(kind, in);
     }
 
-    private void loadPlace(int shard, Decoder in) {
-        if (loadedVersion == 1) {
-            recorded.advance(shard, in.varint(), in.i32());
-            return;
-        }
-        recorded.advance(shard, in.varint(), in.i32(), recorded.stamp(shard) + in.signed());
-        if (in.flag()) {
-            recorded.passStamp(shard, recorded.stamp(shard));
-        }
-    }
-
     private void setDecided(long seq) {
-        decidedSeq = seq;
+        incoming.setDecided(seq);
         scopes.dropThrough(seq);
-        while (!answered.isEmpty() && answered.first() <= seq) {
-            answered.removeFirst();
-        }
-    }
-
-    private void addSender(long sender) {
-        senders.addLast(sender);
-        attached.set((int) (sender >> Integer.SIZE));
-        if (senders.size() > MAX_SENDERS) {
-            senders.removeFirst();
-        }
-    }
-
-    private boolean isAnyShardStarted() {
-        return IntStream.range(0, recorded.shards()).anyMatch(this::isRecorded);
-    }
-
-    private boolean isRecorded(int shard) {
-        return recorded.position(shard) != ReportCursor.UNSET;
-    }
-
-    private static long sender(int partition, int shortSession) {
-        return (long) partition << Integer.SIZE | shortSession;
     }
 }

@@ -106,7 +106,7 @@ final class OrderEntry {
                 && undecided.size()
                         < Math.clamp(
                                 store.sessionStore.roomBytes() / ROOM_PER_UNDECIDED, LEAST_UNDECIDED, MAX_UNDECIDED)
-                && undecided.size() + store.answeredAhead() < MAX_UNFINISHED
+                && undecided.size() + store.incoming.answeredAhead() < MAX_UNFINISHED
                 && venue.client().outstanding() + undecided.size() < MAX_UNFINISHED
                 && statusRequests.hasRoom();
     }
@@ -197,7 +197,7 @@ final class OrderEntry {
         ticket.clOrdId = message.text(FIX44Tags.ClOrdID);
         // Only a mass cancel that is wrongly taken for a copy does harm, so only it is held to an origin that it may
         // lack.
-        ticket.origin = mass || !store.predatesOrigins(ticket.seq) ? store.originOf(ticket.seq) : 0;
+        ticket.origin = mass || !store.incoming.predatesOrigins(ticket.seq) ? store.incoming.originOf(ticket.seq) : 0;
         ticket.possResend = message.flag(FIX44Tags.PossResend);
         if (mass) {
             ticket.massType = message.choice(FIX44Tags.MassCancelRequestType, "17");
@@ -210,7 +210,7 @@ final class OrderEntry {
         ticket.account =
                 mass && !message.has(FIX44Tags.Account) ? logon.onlyAccount() : statusRequests.account(message);
         // Funds knows a copy for one only under the id that the first was given.
-        ticket.id = store.predatesUpgrade(ticket.seq)
+        ticket.id = store.incoming.predatesUpgrade(ticket.seq)
                 ? TextIds.wideOf(ticket.clOrdId)
                 : store.orders.idOf(ticket.account, ticket.clOrdId);
         if (!mass && !ticket.is(FIX44MsgTypes.NewOrderSingle)) {
@@ -252,7 +252,7 @@ final class OrderEntry {
     private void onQuotes(Fields message, Ticket ticket) {
         ticket.clOrdId = message.text(FIX44Tags.QuoteID);
         ticket.id = TextIds.numberOf(ticket.clOrdId);
-        ticket.origin = store.originOf(ticket.seq);
+        ticket.origin = store.incoming.originOf(ticket.seq);
         ticket.account = statusRequests.account(message);
         if (logon.isDropCopy() || !logon.accounts().contains(ticket.account)) {
             throw new Denied(Reason.FORBIDDEN);
@@ -367,7 +367,7 @@ final class OrderEntry {
         // forgotten
         // already.
         ticket.rememberedUntil =
-                store.predatesSession(ticket.seq) ? 1 : Math.max(1, firstMicros + RESEND_WINDOW_MICROS);
+                store.incoming.predatesSession(ticket.seq) ? 1 : Math.max(1, firstMicros + RESEND_WINDOW_MICROS);
     }
 
     private void place(Ticket ticket) {
@@ -468,7 +468,7 @@ final class OrderEntry {
         }
         // Only copies are compared, and only with what can supersede them.
         boolean compared = next.action == Action.NEW ? ticket.possDup : next.action != Action.CANCEL;
-        next.withSequence(compared ? store.sequenceOf(ticket.seq) : 0);
+        next.withSequence(compared ? store.incoming.sequenceOf(ticket.seq) : 0);
         next.withOrigin(ticket.origin);
         int nameCheck = next.action == Action.NEW ? checkOf(ticket.clOrdId) : ticket.targetCheck;
         next.withNameCheck(nameCheck);
@@ -489,7 +489,7 @@ final class OrderEntry {
         Reason refusal;
         if (next.action != Action.MASS_CANCEL
                 && !UnlistedPair.isCode(next.pair)
-                && !store.isStarted(context.markets().pair(next.pair).shard())) {
+                && !store.cursor.isStarted(context.markets().pair(next.pair).shard())) {
             refusal = Reason.SHARD_RECOVERING;
         } else if (next.action == Action.NEW && !possDup && !store.orders.hasRoomForSent()) {
             // Funds has granted less than it had offered.
@@ -548,7 +548,7 @@ final class OrderEntry {
                         || ticket.validUntil > ticket.rememberedUntil
                         || clock.venueMicros() > ticket.rememberedUntil
                 : unknown && (reason == Reason.STALE || clock.venueMicros() > ticket.rememberedUntil);
-        boolean inDoubt = unknown && reason == Reason.REPEATED && store.predatesOrigins(ticket.seq);
+        boolean inDoubt = unknown && reason == Reason.REPEATED && store.incoming.predatesOrigins(ticket.seq);
         if (outlived || inDoubt) {
             onStale(ticket, account);
         } else if (unknown || first.action() != action || reason == Reason.DUPLICATE_ID) {
@@ -639,7 +639,7 @@ final class OrderEntry {
             onSentDecided(ticket.account, ticket.id, ticket.seq, ticket.accepted);
         }
         if (answered) {
-            store.noteAnswered(ticket.seq);
+            store.incoming.noteAnswered(ticket.seq);
         }
     }
 

@@ -58,7 +58,7 @@ final class QuoteEntry {
                 request.withOnce().withValidUntil(protectUntil);
             } else {
                 request.withOnce().with(OrderField.ID_APART, Quotes.APART);
-                request.withOrigin(store.predatesOrigins(ticket.seq) ? 0 : ticket.origin);
+                request.withOrigin(store.incoming.predatesOrigins(ticket.seq) ? 0 : ticket.origin);
                 Quotes.failIfPlacing(request, ticket.possDup ? Reason.STALE : null);
             }
         }

@@ -150,7 +150,8 @@ final class QuoteReports {
     }
 
     private boolean isTold(Report event, boolean isOwn) {
-        return (isOwn || dropCopy) && (event.missed != null || !store.predatesReports(event.shard, event.position));
+        return (isOwn || dropCopy)
+                && (event.missed != null || !store.cursor.predatesReports(event.shard, event.position));
     }
 
     private String locks(Request quote) {

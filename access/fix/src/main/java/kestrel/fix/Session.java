@@ -9,7 +9,6 @@ import java.time.Duration;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import kestrel.apis.Stall;
@@ -22,7 +21,7 @@ import kestrel.client.ReportListener;
 import kestrel.fix.wire.Fields;
 import kestrel.fix.wire.InvalidField;
 import kestrel.fix.wire.Kestrel;
-import kestrel.protocol.MalformedException;
+import kestrel.protocol.Listing;
 import kestrel.protocol.client.Accounts;
 import kestrel.state.Invariant;
 import org.jspecify.annotations.Nullable;
@@ -45,20 +44,13 @@ final class Session implements SessionContext, Inbound.Listener {
     private static final int MESSAGES_PER_TURN = 48;
 
     private static final String TOO_SLOW = "too_slow: too many messages are unread, or a TestRequest is unanswered";
-    private static final String SHORT_OF_MEMORY = "overloaded: the gateway is short of memory for unconfirmed messages";
-    private static final String TAPE_AWAY =
-            "shard_recovering: the funds partition that stores this session is away; try later, or another SenderCompID";
-
+    static final String SHORT_OF_MEMORY = "overloaded: the gateway is short of memory for unconfirmed messages";
     private static final String STOPPING = "not_ready: the gateway is stopping; log on to another";
-
-    /** A Logon sits out a failover of its session store's partition. */
-    private static final long AWAY_NANOS = 2_000_000_000L;
 
     /** A Logon waits this long for room, such as that of the connection which it replaces. */
     private static final long CROWDED_NANOS = 3_000_000_000L;
 
     private static final long HANG_UP_NANOS = 200_000_000;
-    private static final Duration RETRY_DELAY = Duration.ofMillis(50);
     private static final long DRAIN_NANOS = 1_000_000_000;
 
     private enum Stage {
@@ -78,7 +70,8 @@ final class Session implements SessionContext, Inbound.Listener {
     private final SessionQuotas.Seat seat;
     private final Client keeper;
     private final FreshStart fresh;
-    private final long heartbeatNanos;
+    private final SessionOpener opener;
+    private final Heartbeats heartbeats;
     private final ReadAhead readAhead = new ReadAhead();
     private final Runnable turn = this::work;
     private Stage stage = Stage.OPENING;
@@ -89,22 +82,14 @@ final class Session implements SessionContext, Inbound.Listener {
     /** The Logout's text, which waits until the same block can say that all before it has been sent. */
     private @Nullable String farewell;
 
-    private @Nullable SessionStoreSearch search;
     private boolean clientLoggedOut;
     private boolean gatewayStops;
     private final RetryClock clock;
     private Markets markets;
     private boolean awake;
     private long stageNanos;
-    private long heardNanos;
-    /** When the TestRequest that asks whether the client is alive was sent. */
-    private long probedNanos;
 
-    private long probeSeq;
-    private long spokeNanos;
     private long sealedNanos;
-    private long spokenSeq;
-    private boolean probing;
 
     private record Parts(
             MessageStore store, Outbound outbound, Inbound inbound, VenueSession venue, Confirmations confirmations) {}
@@ -115,7 +100,7 @@ final class Session implements SessionContext, Inbound.Listener {
         this.thread = connection.thread;
         this.logon = logon;
         markets = thread.directory().markets();
-        heartbeatNanos = TimeUnit.SECONDS.toNanos(logon.heartbeatSeconds());
+        heartbeats = new Heartbeats(logon);
         stageNanos = thread.platform().nanos();
         clock = new RetryClock(thread.platform(), logon.seq());
         fresh = new FreshStart(this, thread, logon);
@@ -132,7 +117,9 @@ final class Session implements SessionContext, Inbound.Listener {
                 thread.atEndOfTurn(() -> Session.this.onFailure(failure));
             }
         });
-        openSessionStore();
+        opener = new SessionOpener(
+                this, keeper, logon, seat, fresh, clock, thread.platform().random(), this::begin);
+        opener.start();
     }
 
     boolean isOver() {
@@ -367,7 +354,7 @@ final class Session implements SessionContext, Inbound.Listener {
     }
 
     void excuse(Stall stall) {
-        probedNanos = stall.excuse(probedNanos);
+        heartbeats.excuse(stall);
         if (stage == Stage.DRAINING || stage == Stage.ENDING) {
             stageNanos = stall.excuse(stageNanos);
         }
@@ -383,7 +370,12 @@ final class Session implements SessionContext, Inbound.Listener {
         } else if (stage == Stage.OPEN && parts != null) {
             parts.inbound.tick(nowNanos);
             parts.store.delivery.recordSoon();
-            keepAlive(parts, nowNanos);
+            if (!parts.confirmations.tick(nowNanos, parts.outbound)) {
+                logOut(TOO_SLOW);
+            } else if (!heartbeats.tick(
+                    nowNanos, parts.store, parts.outbound, parts.confirmations, connection.isFull())) {
+                logOut("timed_out: no answer to a TestRequest");
+            }
         } else if (stage == Stage.DRAINING && inStageNanos > DRAIN_NANOS) {
             logOutDrained();
         } else if (stage == Stage.ENDING && inStageNanos > CALL_TIMEOUT.toNanos() && connection.socket.isOpen()) {
@@ -391,35 +383,14 @@ final class Session implements SessionContext, Inbound.Listener {
             clientLoggedOut = false;
             connection.socket.close();
             enter(Stage.ENDING);
-        } else if (inStageNanos > AWAY_NANOS && search != null && search.awaitsAbsentPartition()) {
-            turnAway(TAPE_AWAY);
+        } else if (opener.givesUp(inStageNanos)) {
+            return;
         } else if (stage == Stage.OPENING && inStageNanos > CROWDED_NANOS && crowding() != null) {
             turnAway("too_many_connections: " + crowding());
         } else if (inStageNanos > CALL_TIMEOUT.toNanos()) {
             abort();
         }
         wake();
-    }
-
-    /**
-     * The Logon is judged on a copy of the session store, so that a refusal does not disturb a connection that has the session. The
-     * pass changes with the keys, so it is turned down while this gateway and funds differ about those.
-     */
-    private void openSessionStore() {
-        if (stage == Stage.OVER) {
-            return;
-        }
-        seat.onLoaded();
-        search = new SessionStoreSearch(this, keeper, logon, remote -> {
-            if (remote == null || !seat.mayLoad(remote.end() - remote.start())) {
-                after(RETRY_DELAY, this::openSessionStore);
-            } else {
-                clock.set(remote.openedMicros());
-                learn(keeper.markets());
-                SessionStore.load(this, remote, copy -> withStore(copy, this::judge));
-            }
-        });
-        search.start();
     }
 
     /** Why no gateway has room for one of the clients that the Logon needs, or null. */
@@ -430,70 +401,15 @@ final class Session implements SessionContext, Inbound.Listener {
                 .orElse(null);
     }
 
-    private void withStore(@Nullable SessionStore sessionStore, Consumer<MessageStore> sequel) {
-        if (sessionStore == null) {
-            after(RETRY_DELAY, this::openSessionStore);
-            return;
-        }
-        MessageStore store;
-        try {
-            store = new MessageStore(
-                    this,
-                    sessionStore,
-                    !logon.isDropCopy(),
-                    thread.platform().random().nextLong());
-        } catch (MalformedException _) {
-            turnAway("unsupported_version: another release recorded this session; use another gateway or SenderCompID");
-            return;
-        }
-        sequel.accept(store);
-    }
-
-    private void judge(MessageStore copy) {
-        String refusal = LogonRules.refusal(logon, copy, keeper.markets().listing());
-        if (refusal != null) {
-            turnAway(refusal);
-            return;
-        }
-        seat.onLoaded();
-        Runnable takeOver = () -> requireNonNull(search)
-                .settle(() -> copy.sessionStore.takeOver(sessionStore -> withStore(sessionStore, this::begin)));
-        if (!seat.hold(copy.sessionStore.heldBytes())) {
-            turnAway(SHORT_OF_MEMORY);
-        } else if (logon.isDropCopy() && fresh.isNeeded(copy, history())) {
-            fresh.prepare(copy, takeOver);
-        } else if (copy.isNew() ? hasChoiceOfPartitions() : mayLackRoom(copy)) {
-            fresh.findRoom(takeOver);
-        } else {
-            takeOver.run();
-        }
-    }
-
-    /** A new session displaces nobody, but a Logon that is refused after the takeover would have fixed where it is stored. */
-    private boolean hasChoiceOfPartitions() {
-        return markets().listing().firstPartitions() > 1;
-    }
-
-    /** For the same slices, the connection that has the session makes room by going. But a rival may be waiting for its modulus. */
-    private boolean mayLackRoom(MessageStore copy) {
-        return !copy.accounts().isSpelledLike(logon.accounts())
-                || logon.accounts().moduli().stream().anyMatch(modulus -> modulus > 1);
-    }
-
-    /** The Logon's number was right when it was judged, and stands although the other connection may have used it since. */
     private void begin(MessageStore store) {
-        String misfit = LogonRules.misfit(logon, store, keeper.markets().listing());
-        if (misfit != null) {
-            turnAway(misfit);
-            return;
-        }
-        PlainMessage news = LogonRules.newsOfHistory(store, keeper.markets().listing());
-        boolean again = LogonRules.startsAgain(logon, store, history());
+        Listing listing = keeper.markets().listing();
+        PlainMessage news = StatusMessages.newsOfHistory(store, listing);
+        boolean again = opener.startsAgain(store);
         long replySeq = again ? 1 : store.nextSeq();
         Outbound outbound = new Outbound(this, connection, logon, store, replySeq);
         if (again) {
-            store.resetIn(history(), () -> Inbound.reply(logon, store));
-            store.beginAt(logon.seq());
+            store.resetIn(listing.history(), () -> Inbound.reply(logon, store));
+            store.incoming.beginAt(logon.seq());
         } else {
             store.resume(logon.seq());
             store.send(Inbound.reply(logon, store));
@@ -517,10 +433,6 @@ final class Session implements SessionContext, Inbound.Listener {
             clock.onLogonReply();
             enter(Stage.OPEN);
         });
-    }
-
-    private long history() {
-        return keeper.markets().listing().history();
     }
 
     private void work() {
@@ -565,7 +477,7 @@ final class Session implements SessionContext, Inbound.Listener {
         }
         long decided = open.venue.entry.decidedSeq(open.inbound.expected());
         boolean lazily = stage != Stage.ENDING && nowNanos - sealedNanos < PROGRESS_NANOS;
-        if (store.hasNews(Math.max(decided, store.decidedSeq()), lazily)) {
+        if (store.hasNews(decided, lazily)) {
             sealedNanos = nowNanos;
             if (store.seal(decided, !open.outbound.isResending())) {
                 open.outbound.onMoved();
@@ -638,7 +550,7 @@ final class Session implements SessionContext, Inbound.Listener {
         }
         if (!seat.hold(neededBytes + store.ended.heldBytes())) {
             logOut(SHORT_OF_MEMORY);
-        } else if (store.sessionStore.length() > LogonRules.MAX_TAPE_BYTES) {
+        } else if (store.sessionStore.length() > SessionStore.MAX_BYTES) {
             logOut(TOO_SLOW);
         } else if (store.orders.orders() > OrderTable.MAX_ORDERS) {
             logOut("at_capacity: a session follows at most " + OrderTable.MAX_ORDERS + " orders; name fewer accounts");
@@ -646,34 +558,8 @@ final class Session implements SessionContext, Inbound.Listener {
     }
 
     private void onHeard() {
-        heardNanos = thread.platform().nanos();
-        probing = false;
+        heartbeats.onHeard(thread.platform().nanos());
         requireNonNull(parts).venue.onHeard();
-    }
-
-    private void keepAlive(Parts open, long nowNanos) {
-        MessageStore store = open.store;
-        long allowanceNanos = logon.allowanceNanos();
-        if (probing && open.outbound.sentSeq() < probeSeq && store.sessionStore.isWriting()) {
-            // It leaves only once it is durable, and that wait is the venue's.
-            probedNanos = nowNanos;
-        }
-        if (!open.confirmations.tick(nowNanos, open.outbound)) {
-            logOut(TOO_SLOW);
-        } else if (probing && nowNanos - probedNanos > allowanceNanos && !connection.isFull()) {
-            logOut("timed_out: no answer to a TestRequest");
-        } else if (nowNanos - heardNanos > allowanceNanos && !probing) {
-            probing = true;
-            probedNanos = nowNanos;
-            probeSeq = store.nextSeq();
-            open.confirmations.ask();
-        } else if (store.nextSeq() == spokenSeq && nowNanos - spokeNanos >= heartbeatNanos - Connection.TICK_NANOS) {
-            store.send(new PlainMessage(FIX44MsgTypes.Heartbeat));
-        }
-        if (store.nextSeq() != spokenSeq) {
-            spokenSeq = store.nextSeq();
-            spokeNanos = nowNanos;
-        }
     }
 
     private void enter(Stage next) {
@@ -705,6 +591,7 @@ final class Session implements SessionContext, Inbound.Listener {
         }
         stage = Stage.OVER;
         keeper.endSession();
+        opener.stop();
         fresh.stop();
         if (parts != null) {
             parts.venue.stop();

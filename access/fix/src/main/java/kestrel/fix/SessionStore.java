@@ -21,6 +21,9 @@ import org.jspecify.annotations.Nullable;
  * A few are on their way at once, so that a report waits for one commit and not also for the rest of the one before.
  */
 final class SessionStore {
+    /** A stall keeps a session store far below this, unless the client draws answers out of turn. */
+    static final long MAX_BYTES = SessionStoreCall.MAX_TAPE_BYTES / 4 * 3;
+
     private static final SessionStoreRecord[] KINDS = SessionStoreRecord.values();
     private static final int LENGTH_BYTES = 2;
 
@@ -207,6 +210,12 @@ final class SessionStore {
         Invariant.check(length <= Character.MAX_VALUE, "a record's length fits in two bytes");
         bytes.array()[recordAt] = (byte) length;
         bytes.array()[recordAt + 1] = (byte) (length >> Byte.SIZE);
+    }
+
+    /** A whole record, of one field. */
+    void writeNumber(SessionStoreRecord kind, long number) {
+        begin(kind).varint(number);
+        finish();
     }
 
     /** Changes a byte that has not been sealed. */

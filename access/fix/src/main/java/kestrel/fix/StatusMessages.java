@@ -7,12 +7,15 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.function.Function;
 import kestrel.client.Markets;
+import kestrel.protocol.History;
+import kestrel.protocol.Listing;
 import kestrel.protocol.Pair;
 import kestrel.protocol.PairState;
 import kestrel.protocol.Phase;
 import kestrel.protocol.PhaseChange;
 import kestrel.protocol.Words;
 import kestrel.protocol.client.Notice;
+import org.jspecify.annotations.Nullable;
 
 /** The messages that no request caused. */
 final class StatusMessages {
@@ -137,5 +140,16 @@ final class StatusMessages {
         return news.put(FIX44Tags.Headline, headline)
                 .put(FIX44Tags.NoLinesOfText, 1L)
                 .put(FIX44Tags.Text, text);
+    }
+
+    /** An engine that resets at every Logon is never refused, so it hears of a restore in this way. */
+    static @Nullable PlainMessage newsOfHistory(MessageStore store, Listing listing) {
+        long history = listing.history();
+        if (store.isNew()) {
+            return history == History.FIRST
+                    ? null
+                    : news("history", "history=" + history + "; this session starts in it");
+        }
+        return store.history() == history ? null : news("history_ended", History.ended(store.history(), listing));
     }
 }

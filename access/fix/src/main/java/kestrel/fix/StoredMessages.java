@@ -98,7 +98,7 @@ final class StoredMessages {
         Mark last = marks.getLast();
         return !sessionStore.isTight()
                 && sessionStore.length() + 5 * tableBytes
-                        < Math.min(sessionStore.roomBytes(), LogonRules.MAX_TAPE_BYTES) / 2
+                        < Math.min(sessionStore.roomBytes(), SessionStore.MAX_BYTES) / 2
                 && (messageBytes - last.messageBytes) * SPARSE > sessionStore.end() - last.position;
     }
 

@@ -249,7 +249,7 @@ final class VenueSession implements ReportListener {
 
     @Override
     public void onCursor(ReportCursor cursor) {
-        store.follow(cursor);
+        store.cursor.follow(cursor);
         confirmations.review();
         if (confirmations.isStalled()) {
             client().holdReports(true);
@@ -277,13 +277,13 @@ final class VenueSession implements ReportListener {
         if (client().markets().listing().partitions() > knownPartitions) {
             List<Integer> numbers = client().shortSessions();
             for (int partition = 0; partition < numbers.size(); partition++) {
-                if (numbers.get(partition) >= 0) {
-                    store.addSender(partition, numbers.get(partition));
+                if (numbers.get(partition) >= 0 && store.senders.add(partition, numbers.get(partition))) {
+                    context.wake();
                 }
             }
             knownPartitions = numbers.contains(-1) ? 0 : numbers.size();
         }
-        return store.sendersEnd();
+        return store.senders.end();
     }
 
     private void onEvent(Report event) {
@@ -309,7 +309,7 @@ final class VenueSession implements ReportListener {
                 .takeOver(logon.name())
                 .rank(rank + leadMicros)
                 .accounts(logon.accounts())
-                .from(requireNonNull(store.cursor()))
+                .from(requireNonNull(store.cursor.get()))
                 .window(ClientOptions.MAX_WINDOW)
                 .promptAnswers()
                 .pacesTimers()
@@ -336,9 +336,9 @@ final class VenueSession implements ReportListener {
 
     private void skipToPresent(Runnable sequel) {
         fresh.prepare(store, () -> {
-            if (store.cursor() != null && !store.isIdle()) {
+            if (store.cursor.get() != null && !store.isIdle()) {
                 tellOfLostReports();
-            } else if (store.cursor() != null && hasBreakers()) {
+            } else if (store.cursor.get() != null && hasBreakers()) {
                 store.send(StatusMessages.news(
                         StatusMessages.PHASES_MISSED,
                         "pauses may have begun or ended since the last session; ask for the pairs' status"));

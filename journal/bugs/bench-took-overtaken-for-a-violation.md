@@ -1,6 +1,6 @@
-# The benchmark's record takes a right `overtaken` for a violation
+# The benchmark's record took a right `overtaken` for a violation
 
-**Open.** It is the benchmark's fault, and not the venue's.
+It was the benchmark's fault, and not the venue's.
 
 **Found** by `chaos random --door fix --rate 20000 --accounts 20000 --shards 2 --seconds 45 --seed 41`, on a crowded host. It ended with 304 violations, all like "was rejected as overtaken, but nothing had named it".
 
@@ -11,4 +11,5 @@ and the checker allows that rejection only for a marked order that a marked requ
 **Tried.** Commit `6e352642` put the mark on replaces, and on requests that are sent again. The command above then had 302 rejections and no violation, which confirms the cause.
 But `ChaosFaultsTest` failed with it after a gateway's death: the checker allows `not_received` for a marked request only if it has seen a retry, and the APIs' clients resend without recording that. So it was taken back.
 
-**A fix** must record the mark and those resends together. To mark every request would cost the checker a row for each, which at the peak is about a gigabyte a minute.
+**Fix.** The record has those two kinds of request as marked *by their API*, and the checker allows `not_received` for these, as it always has for a request without the mark.
+To mark every request would cost the checker a row for each, which at the peak is about a gigabyte a minute. `ControlPromisesTest` has the case, and a rejection that nothing had named still fails.

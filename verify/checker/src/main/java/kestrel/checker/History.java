@@ -77,6 +77,12 @@ public interface History {
     void nextIsRetry();
 
     /**
+     * After {@link #nextHas}, for a request that a text API marks once. That API's client resends it after a reconnection, which
+     * is not recorded.
+     */
+    void nextIsMarkedByApi();
+
+    /**
      * Gives the time of the records that follow. Deadlines are judged only where it is known, so call it only if the
      * venue's clocks are the same as this one, and then before every record.
      */

@@ -78,7 +78,10 @@ final class Options {
             violation(Promise.JUSTIFIED_REJECTION, request + " was rejected as repeated, but had not come before");
         } else if (reason == Rejection.OVERTAKEN && !(request.once && has(request, NAMED))) {
             violation(Promise.JUSTIFIED_REJECTION, request + " was rejected as overtaken, but nothing had named it");
-        } else if (reason == Rejection.NOT_RECEIVED && request.once && !has(request, RETRIES)) {
+        } else if (reason == Rejection.NOT_RECEIVED
+                && request.once
+                && !request.isMarkedByApi
+                && !has(request, RETRIES)) {
             violation(Promise.JUSTIFIED_REJECTION, request + " was rejected as not received, but had no retry");
         } else if (reason == Rejection.NOT_RECEIVED
                 || reason == Rejection.STALE

@@ -163,6 +163,7 @@ final class PairStage implements Sink {
         request.target = request.action.amends() ? words[at + 6] : 0;
         request.maxSpend = request.action.amends() ? 0 : words[at + 6];
         request.once = Header.optional(words, at, Header.OPTIONS) != 0;
+        request.isMarkedByApi = Header.optional(words, at, Header.OPTIONS) > 1;
         request.isRetry = Header.optional(words, at, Header.OPTIONS) < 0;
         request.selfTrade = SELF_TRADES[(int) Header.optional(words, at, Header.OPTIONS + 1)];
         request.expiresAt = Header.optional(words, at, Header.OPTIONS + 2);

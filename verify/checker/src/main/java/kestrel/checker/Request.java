@@ -24,6 +24,7 @@ final class Request {
     long stopPrice;
     boolean once;
     boolean isRetry;
+    boolean isMarkedByApi;
     SelfTrade selfTrade = SelfTrade.CANCEL_TAKER;
     long expiresAt;
     long validUntil;

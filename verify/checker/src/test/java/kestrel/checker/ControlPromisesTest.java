@@ -120,6 +120,28 @@ class ControlPromisesTest {
     }
 
     @Test
+    void aRequestThatAnApiMarksMayBeOvertakenOrHaveBeenResent() {
+        String funded = "funded 1 1 1000\n";
+        String marked = "options once CANCEL_TAKER 0 0\nbyApi\n";
+        String order = "limit 1 1 0 SELL GTC 100 1\n";
+        String refused = order + "refused 1 1 0\n";
+        String missed = marked + "replace 1 2 0 1 100 2\naccepted 1 2 0 0 0\ndone 1 2 0 1 TOO_LATE\n";
+        String overtaken = marked + order + "rejected 1 1 0 OVERTAKEN\n";
+        String notReceived = marked + order + "rejected 1 1 0 NOT_RECEIVED\n";
+
+        assertThat(Script.check(funded + refused + missed + overtaken).examples())
+                .isEmpty();
+        assertThat(Script.check(funded + refused + overtaken).examples().toString())
+                .contains("nothing had named it");
+        assertThat(Script.check(funded + notReceived).examples()).isEmpty();
+        assertThat(Script.check(funded + notReceived + marked + order
+                                + "accepted 1 1 0 0 100\nresting 1 1 0 1 SELL 100 1\n")
+                        .examples()
+                        .toString())
+                .contains("decided again");
+    }
+
+    @Test
     void anOrderMarkedOnceIsOvertakenIfAndOnlyIfItsCancelHasMissedIt() {
         String funded = "funded 1 1 1000\n";
         String once = "options once CANCEL_TAKER 0 0\n";

@@ -74,6 +74,7 @@ final class Script {
             case "cancel" -> history.sentCancel(n(1), n(2), i(3), n(4));
             case "replace" -> history.sentReplace(n(1), n(2), i(3), n(4), n(5), n(6));
             case "mass" -> history.sentMassCancel(n(1), n(2), i(3));
+            case "byApi" -> history.nextIsMarkedByApi();
             case "retry" -> history.nextIsRetry();
             case "quote" ->
                 history.sentQuote(

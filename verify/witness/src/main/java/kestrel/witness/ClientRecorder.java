@@ -84,15 +84,24 @@ public final class ClientRecorder {
     /** Call it before the request can leave, which for a {@link Client} is its next step. */
     public void sent(Request request) {
         if (request.pair == Request.ALL_PAIRS && request.action == Action.MASS_CANCEL) {
-            forAllPairs(pair -> sent(request, pair));
+            forAllPairs(pair -> sent(request, pair, false));
         } else {
-            sent(request, request.pair);
+            sent(request, request.pair, false);
         }
     }
 
-    private void sent(Request request, int pair) {
-        if (!request.isPlain()) {
-            history.nextHas(request.once(), Terms.of(request.selfTrade()), request.expiresAt(), request.validUntil());
+    /** As {@link #sent}, for an order, cancel or replace that a text API marks once, whatever the request says. */
+    public void sentMarkedByApi(Request request) {
+        sent(request, request.pair, !request.once());
+    }
+
+    private void sent(Request request, int pair, boolean isMarkedByApi) {
+        if (!request.isPlain() || isMarkedByApi) {
+            boolean once = request.once() || isMarkedByApi;
+            history.nextHas(once, Terms.of(request.selfTrade()), request.expiresAt(), request.validUntil());
+            if (isMarkedByApi) {
+                history.nextIsMarkedByApi();
+            }
             if (request.isPriced()) {
                 history.nextHasStop(request.stopPrice());
             }

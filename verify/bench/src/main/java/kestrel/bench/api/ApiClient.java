@@ -15,6 +15,11 @@ public interface ApiClient {
     /** Copies the request, or returns false if it cannot take one now. */
     boolean offer(Request request, long tag);
 
+    /** Whether the API marks each request {@linkplain Request#once once}, whatever the client says. */
+    default boolean marksOnce() {
+        return true;
+    }
+
     CompletableFuture<List<Balance>> balances(long account);
 
     /** Completes once the listener has had every event of the requests answered so far. */

@@ -19,6 +19,11 @@ public record BinaryClient(Client client) implements ApiClient {
     }
 
     @Override
+    public boolean marksOnce() {
+        return false;
+    }
+
+    @Override
     public CompletableFuture<List<Balance>> balances(long account) {
         return client.balances(account);
     }

@@ -227,14 +227,14 @@ final class Sender implements Agent, ReportListener {
             noteWhetherCancelled(memoryOf(request), request.action == Action.CANCEL);
         }
         inFlight++;
-        offerOrBlock(meter.sent(request, message.kind == Message.Kind.REUSE, dueNanos, nowNanos));
+        offerOrBlock(meter.sent(request, message.kind == Message.Kind.REUSE, dueNanos, nowNanos), false);
     }
 
     private void nextChore(Predicate<Request> source) {
         if (source.test(message.request)) {
             inFlight++;
             choresInFlight++;
-            offerOrBlock(Flight.CHORE);
+            offerOrBlock(Flight.CHORE, false);
         } else {
             chores = null;
         }
@@ -247,18 +247,30 @@ final class Sender implements Agent, ReportListener {
             meter.withdrawn(retry.flight, request.pair, nowNanos);
             end(retry.flight);
         } else {
-
-            offerOrBlock(Flight.refusedAgain(retry.flight));
+            offerOrBlock(Flight.refusedAgain(retry.flight), true);
         }
     }
 
     /** The record comes first, since an API's client may write to its socket as soon as it is offered a request. */
-    private void offerOrBlock(long flight) {
+    private void offerOrBlock(long flight, boolean isRetry) {
         if (witness != null) {
-            witness.sent(message.request);
+            record(witness, message.request, isRetry);
         }
         messageFlight = flight;
         offer();
+    }
+
+    /**
+     * The text APIs mark every request once, so a refused order that a replace has missed is rejected when it is sent again. The checker
+     * keeps a row for each request so marked, and is therefore told only of those two kinds.
+     */
+    private void record(ClientRecorder to, Request request, boolean isRetry) {
+        boolean markMatters = request.action == Action.REPLACE || (isRetry && request.action == Action.NEW);
+        if (markMatters && connections.of(request.account).marksOnce()) {
+            to.sentMarkedByApi(request);
+        } else {
+            to.sent(request);
+        }
     }
 
     /** Offers the request in {@link #message}, which stays there for as long as it is blocked. */

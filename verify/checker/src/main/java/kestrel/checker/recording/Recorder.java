@@ -197,6 +197,11 @@ public final class Recorder implements History {
     }
 
     @Override
+    public void nextIsMarkedByApi() {
+        options[0] = 2;
+    }
+
+    @Override
     public void clockReads(long epochMicros) {
         clockMicros = epochMicros;
     }

@@ -15,6 +15,7 @@ A fault test may be replaced only by one as strict, and someone other than its a
 
 | Test | Change |
 |---|---|
+| The checker, for `bench` and `chaos` through a text API | It took a right `overtaken` [for a violation](bugs/bench-took-overtaken-for-a-violation.md). It now knows the mark on replaces and on orders that are sent again, and holds them to the rules for `once` too |
 | `OldClusterTest`, `PredecessorsTest`, `WatchMarkTest`, three cases of `StandbyTest` | `PayoutTest`, `PayoutLogTest` and `RivalsTest` cover the [payout log](payout-log.md). A restore beside a promoted standby used to be declined; now it claims the witness, and that site must halt and pay nothing |
 | `StandbyTest`, `RunbookTest`, `BucketArchiveTest`, `ReleasedFoldersTest` | Split into shorter classes, with the same cases |
 | `SitesViewTest` | A standby is ready on the word of two members, where one was enough |

@@ -1,6 +1,7 @@
 package kestrel.runtime;
 
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
@@ -27,6 +28,7 @@ final class SocketConnection extends ChannelInboundHandlerAdapter implements Con
     private static final int FULL_PACKET_BYTES = 56 * 1024;
 
     private static final int WRITES_PER_SAMPLE = 256;
+    private static final int MOST_QUEUED_WRITES = 16;
 
     private enum State {
         CONNECTING,
@@ -44,6 +46,9 @@ final class SocketConnection extends ChannelInboundHandlerAdapter implements Con
     private State state = State.CONNECTING;
     private boolean paused;
     private boolean hasFailed;
+    /** Whether the socket has yet to take many earlier writes. */
+    private boolean isBlocked;
+
     private String closeCause = "closed by the peer";
 
     private @Nullable ByteBuf filling;
@@ -102,6 +107,7 @@ final class SocketConnection extends ChannelInboundHandlerAdapter implements Con
     public void flush() {
         loop.requireOwnThread();
         if (filling != null
+                && !isBlocked
                 && (leastGapNanos == 0 || unwrittenBytes >= FULL_PACKET_BYTES || loop.nanos() >= dueNanos)) {
             write();
         }
@@ -113,7 +119,7 @@ final class SocketConnection extends ChannelInboundHandlerAdapter implements Con
     }
 
     boolean isHoldingBack() {
-        return filling != null && loop.isDelivering();
+        return filling != null && !isBlocked && loop.isDelivering();
     }
 
     private void write() {
@@ -126,7 +132,21 @@ final class SocketConnection extends ChannelInboundHandlerAdapter implements Con
             nextBufferBytes = Math.clamp(2L * filling.readableBytes(), MIN_BUFFER_BYTES, MAX_BUFFER_BYTES);
             queueFilling();
             socket().flush();
+            ChannelOutboundBuffer queued = socket().unsafe().outboundBuffer();
+            if (queued != null && queued.size() >= MOST_QUEUED_WRITES) {
+                gatherUntilWritten();
+            }
         }
+    }
+
+    /** A buffer for each turn of a silence would be thousands, which take the loop milliseconds to write or to free when it ends. */
+    private void gatherUntilWritten() {
+        isBlocked = true;
+        var _ = socket().writeAndFlush(Unpooled.EMPTY_BUFFER)
+                .addListener(_ -> loop.post(() -> {
+                    isBlocked = false;
+                    write();
+                }));
     }
 
     /** Returns whether much was sent this turn. */
@@ -276,7 +296,7 @@ final class SocketConnection extends ChannelInboundHandlerAdapter implements Con
         if (cause instanceof Error) {
             loop.fail(cause);
         }
-        // Netty fails each queued buffer in turn, and a silent peer's queue has hundreds.
+        // Netty fails each queued buffer in turn, and the first has the cause.
         if (hasFailed || state == State.CLOSED) {
             return;
         }

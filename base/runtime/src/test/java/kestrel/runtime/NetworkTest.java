@@ -176,6 +176,29 @@ class NetworkTest {
     }
 
     @Test
+    void smallWritesToAPeerThatReadsNothingShareBuffersAndAllArriveLater() {
+        connect();
+        server.connection().pauseReading(true);
+        int sent = 0;
+        for (; client.connection().unsentBytes() < 1 << 20; sent++) {
+            client.connection().send(new byte[4000], 0, 4000);
+            runUntil(() -> true);
+        }
+        long before = client.connection().unsentBytes();
+        int turns = 2000;
+        for (int i = 0; i < turns; i++) {
+            client.connection().send(new byte[1], 0, 1);
+            runUntil(() -> true);
+        }
+
+        // Netty counts some hundred bytes for each buffer in its queue.
+        assertThat(client.connection().unsentBytes() - before).isLessThan(10L * turns);
+        server.connection().pauseReading(false);
+        int expected = sent + turns;
+        runUntil(() -> server.frames.size() == expected);
+    }
+
+    @Test
     void aFailedConnectIsReportedLater() {
         loop.network().connect(address, client);
         assertThat(client.closes).isEmpty();

@@ -51,12 +51,13 @@ final class LeaderWatch {
     /** The sender leads this term, and owes another append. */
     void onAppend(int member, Link link, long term, long nowNanos) {
         Watched leader = of(member);
-        // A new leader takes on the load, perhaps with cold code. One of 0.6.0 must load its state again if it is
-        // deposed.
-        if (term != leader.term || !link.peerKnows(Rulebook.V0_7)) {
+        // A leader of 0.6.0 must load its state again if it is deposed.
+        if (!link.peerKnows(Rulebook.V0_7)) {
             leader.detector.allowForNoise(nowNanos);
         }
         if (term != leader.term) {
+            // It takes on the load, perhaps with cold code.
+            leader.detector.allowForStart(nowNanos);
             leader.term = term;
             leader.detector.forget();
         }

@@ -93,6 +93,7 @@ Why Kestrel is as it is: each problem, the options tried, and the wrong guesses.
 | [The cost of the path](path-cost.md) | What do gateways, links, matching and the generator cost, and why are batches spaced again? |
 | [Small machines](small-machines.md), [scaling out](scaling-out.md) | What changes on a real network, and what do more machines buy? |
 | [Partitions](partitions.md), [three zones](three-zones.md) | How can an absent partition hold up only its own accounts, and what happens at 2 million a second? |
+| [Where the time goes](where-the-time-goes.md) | At full size on separate machines, what does each hop take, and what are the machines doing? |
 | [Recovery](recovery.md), [what a restart costs](restart-cost.md), [long runs](long-runs.md) | How fast is a restart, and does anything grow? |
 
 ## Checking

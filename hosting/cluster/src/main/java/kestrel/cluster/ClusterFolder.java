@@ -310,14 +310,13 @@ public final class ClusterFolder {
 
     /** Options for the {@code index}th of several clients, which are spread over the gateways. */
     public ClientOptions clientOptions(Credential key, int index) {
-        return clientOptions(key, index, List.of());
-    }
-
-    /** The same, with another site's gateways after this one's. */
-    public ClientOptions clientOptions(Credential key, int index, List<Address> otherSite) {
         List<Address> gateways = new ArrayList<>(gateways());
         Collections.rotate(gateways, -index);
+        return clientOptions(key, gateways, List.of());
+    }
 
+    /** The same, with this site's gateways in a given order, and another site's after them. */
+    public ClientOptions clientOptions(Credential key, List<Address> gateways, List<Address> otherSite) {
         ClientOptions options = new ClientOptions(gateways, key.id(), key.secret()).otherSite(otherSite);
         options = file.tls() ? options.trust(Objects.requireNonNull(tls(null).authority())) : options.plaintext();
         int crowding = ThisMachine.crowding(file);

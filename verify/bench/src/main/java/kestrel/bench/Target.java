@@ -139,7 +139,7 @@ public final class Target {
     public ClientOptions clientOptions(Credential key, int index) {
         return folder().clientOptions(
                         key,
-                        index,
+                        GatewayOrder.of(folder().gateways(), folder().spec().partitions(), index),
                         standby == null ? List.of() : standby().folder().gateways());
     }
 

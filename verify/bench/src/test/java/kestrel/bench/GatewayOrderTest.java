@@ -11,7 +11,8 @@ class GatewayOrderTest {
 
     @Test
     void aPartitionsClientsSpreadOverItsOwnGatewaysAlsoWhenOneIsLost() {
-        var firstTwo = IntStream.range(0, 6).mapToObj(i -> GatewayOrder.of(SIX, 2, 1 + 2 * i).subList(0, 2));
+        var firstTwo = IntStream.range(0, 6)
+                .mapToObj(i -> GatewayOrder.of(SIX, 2, 1 + 2 * i).subList(0, 2));
 
         assertThat(firstTwo)
                 .containsExactlyInAnyOrder(

@@ -93,7 +93,7 @@ launch() {
     # These end before the optimising compiler could repay its work.
     history | statement | operations | key | asset | pair | account | reverse) jvm_options+=(-XX:TieredStopAtLevel=1) ;;
     # These fill gigabytes, which small pages make slow to touch and to search.
-    audit | deposit | withdraw) jvm_options+=(-XX:+UseTransparentHugePages) ;;
+    audit | deposit | withdraw | check-answers) jvm_options+=(-XX:+UseTransparentHugePages) ;;
   esac
   if [[ -f $cache ]]; then jvm_options+=(-Dkestrel.cache="$cache"); fi
   # Empty by default, since the options above and in jvm/ are the ones that were measured (journal/runtime.md). Set it

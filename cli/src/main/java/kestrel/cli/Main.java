@@ -1,5 +1,6 @@
 package kestrel.cli;
 
+import kestrel.cli.trial.CheckAnswersCommand;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -125,6 +126,7 @@ public final class Main {
                 BackupCommands.Force.class,
                 BenchCommand.class,
                 GenerateCommand.class,
+ CheckAnswersCommand.class,
                 ChaosCommand.class,
                 SimCommand.class);
     }

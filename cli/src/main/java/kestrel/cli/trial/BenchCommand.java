@@ -27,6 +27,7 @@ import picocli.CommandLine.Spec;
 @Command(name = "bench", description = "Sends generated traffic open loop, checks every answer, and reports.")
 public final class BenchCommand implements Runnable {
     private static final int MAX_GENERATORS = 100;
+    private static final int MAX_CHECKERS = 16;
     /** Enough for the senders' own code to be compiled. */
     private static final Duration LONG_WARM_UP = Duration.ofSeconds(5);
 
@@ -81,7 +82,16 @@ public final class BenchCommand implements Runnable {
             description = "Send from N other machines, which each run generate. Needs --dir and --listen.")
     int generators;
 
-    @Option(names = "--listen", paramLabel = "HOST:PORT", description = "Where the generators join.")
+    @Option(
+            names = "--checkers",
+            paramLabel = "N",
+            description = "With --generators: check on N other machines, which each run check-answers. Default: here.")
+    int checkers;
+
+    @Mixin
+    StandbyOption standby = new StandbyOption();
+
+    @Option(names = "--listen", paramLabel = "HOST:PORT", description = "Where the generators and checkers join.")
     @Nullable
     String listen;
 
@@ -114,7 +124,13 @@ public final class BenchCommand implements Runnable {
                 throw new CommandException(
                         "--generators, from 1 to " + MAX_GENERATORS + ", goes with --listen and --dir");
             }
-            settings.fleet = new Fleet.Plan(Arguments.address("--listen", listen), generators);
+            settings.fleet = new Fleet.Plan(Arguments.address("--listen", listen), generators, checkers, settings.checkerThreads);
+        }
+        if (checkers != 0 && (checkers < 0 || checkers > MAX_CHECKERS || generators == 0)) {
+            throw new CommandException("--checkers, from 1 to " + MAX_CHECKERS + ", goes with --generators");
+        }
+        if (standby.dir != null && dir == null) {
+            throw new CommandException("--standby goes with --dir");
         }
         settings.validate();
         if (filesFolder != null) {
@@ -138,9 +154,7 @@ public final class BenchCommand implements Runnable {
                 throw new CommandException(option.longestName() + " is for a new cluster, so it cannot go with --dir");
             }
         }
-        try (Cluster cluster = new Cluster(ClusterFolder.open(dir))) {
-            options.report(bench(new Target(cluster), settings, time));
-        }
+        standby.withTarget(ClusterFolder.open(dir), target -> options.report(bench(target, settings, time)));
     }
 
     private static Summary bench(Target target, Settings settings, Duration time) {

@@ -18,11 +18,12 @@ public final class GenerateCommand implements Runnable {
     @Option(names = "--join", required = true, paramLabel = "HOST:PORT", description = "The bench's --listen address.")
     String join = "";
 
+    @Mixin
+    StandbyOption standby = new StandbyOption();
+
     @Override
     public void run() {
         Address director = Arguments.address("--join", join);
-        try (Cluster cluster = new Cluster(dir.open())) {
-            Generator.serve(new Target(cluster), director);
-        }
+        standby.withTarget(dir.open(), target -> Generator.serve(target, director));
     }
 }

@@ -1,5 +1,6 @@
 package kestrel.bench;
 
+import kestrel.checker.Checker;
 import java.lang.management.GarbageCollectorMXBean;
 import java.lang.management.ManagementFactory;
 import java.time.Duration;
@@ -53,7 +54,7 @@ public final class Run implements AutoCloseable {
     private final Population population;
     private final Origin origin;
     private final PlacedOrders placed;
-    private final ParallelChecker checker;
+    private final Checker checker;
     private final Generators load;
     private final Summary summary = new Summary();
     private long measureFromNanos;
@@ -90,11 +91,15 @@ public final class Run implements AutoCloseable {
                 settings.guestPairs > 0);
         ApiEndpoints endpoints = target.entrance(settings.api);
         placed = endpoints.placed;
-        load = settings.fleet == null
-                ? new Load(plan, 0, plan.threads(), target::clientOptions, endpoints, origin)
-                : new Fleet(settings.fleet, plan, settings.api, target, origin);
-        long spoolBytes = settings.checkLater ? Runtime.getRuntime().maxMemory() : 0;
-        checker = new ParallelChecker(Terms.pairs(listing), settings.checkerThreadCount(), spoolBytes);
+        if (settings.fleet == null) {
+            load = new Load(plan, 0, plan.threads(), target::clientOptions, endpoints, origin);
+            long spoolBytes = settings.checkLater ? Runtime.getRuntime().maxMemory() : 0;
+            checker = new ParallelChecker(Terms.pairs(listing), settings.checkerThreadCount(), spoolBytes);
+        } else {
+            Fleet fleet = new Fleet(settings.fleet, plan, settings.api, target, origin);
+            load = fleet;
+            checker = fleet.checker();
+        }
     }
 
     /** Funds the accounts, starts the traffic, and returns when the warm-up is over. */
@@ -128,7 +133,7 @@ public final class Run implements AutoCloseable {
             funding.fund(load);
         }
         findOrigin();
-        load.recordInto(checker);
+        load.recordInto(checker::newHistory);
         if (settings.deepOrders > 0) {
             Progress.say(String.format(Locale.ROOT, "resting %,d orders on one pair", settings.deepOrders));
             load.placeDeepOrders();
@@ -244,6 +249,7 @@ public final class Run implements AutoCloseable {
             return abandon(load.inFlight() + " requests still had no result when results stopped coming");
         }
         summary.add(load.summary());
+        target.followPromotion();
         // A scenario may have counted those of its own faults.
         if (elections != null && !summary.hasFigure("elections")) {
             elections.soFar().ifPresent(count -> figure("elections", count));
@@ -318,12 +324,14 @@ public final class Run implements AutoCloseable {
         CompletableFuture<List<String>> audit = CompletableFuture.supplyAsync(target::audit);
         load.endRecord();
         FinalState state = checker.finish();
+        figure("history_checked_after_ms", (System.nanoTime() - sinceNanos) / 1_000_000);
         Closing closing = new Closing(state, placed::asSent);
         load.call(closing::list);
         load.disconnect();
         placed.collectTraded();
         target.readTrades(trade -> placed.asSent(trade, () -> origin.renumber(trade, closing::ledgerTrade)));
         judge(state.verdict());
+        figure("listings_checked_after_ms", (System.nanoTime() - sinceNanos) / 1_000_000);
         if (closing.unsettledRows() > 0) {
             violation(closing.unsettledRows() + " balances are unsettled although settlement has caught up");
         }
@@ -331,6 +339,7 @@ public final class Run implements AutoCloseable {
             violation(closing.lockedRows() + " balances have money locked after every order was cancelled");
         }
         Futures.join(audit).forEach(problem -> violation("audit: " + problem));
+        figure("audited_after_ms", (System.nanoTime() - sinceNanos) / 1_000_000);
     }
 
     private void judge(Verdict verdict) {
@@ -362,13 +371,14 @@ public final class Run implements AutoCloseable {
             collectGap();
             Progress.say(String.format(
                     Locale.ROOT,
-                    "%6.0f s: %,.0f results a second, %,d waiting, %,d refused, gap %,d ms, %,d violations",
+                    "%6.0f s: %,.0f results a second, %,d waiting, %,d refused, gap %,d ms, %,d violations%s",
                     (nowNanos - measureFromNanos) / 1e9,
                     (results - reportedResults) * 1e9 / (nowNanos - reportedNanos),
                     load.inFlight(),
                     load.refusals(),
                     gapSinceReportNanos / 1_000_000,
-                    summary.violations + checker.violationCount()));
+                    summary.violations + checker.violationCount(),
+ load instanceof Fleet fleet ? String.format(Locale.ROOT, ", checked up to %.1f s ago", fleet.checkLagNanos() / 1e9) : ""));
             gapSinceReportNanos = 0;
             reportedNanos = nowNanos;
             reportedResults = results;

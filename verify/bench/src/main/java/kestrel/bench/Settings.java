@@ -134,11 +134,9 @@ public final class Settings {
 
     /** Generous, since a checker that falls far behind stops the senders, and idle threads cost little. */
     int checkerThreadCount() {
-        // With generators, this machine has nothing else to do.
-        int most = fleet == null ? cores() / 2 : cores() - 1;
         return checkerThreads > 0
                 ? checkerThreads
-                : Math.clamp(Math.max(rate, peakRate) / 50_000, 2, Math.max(2, most));
+                : Math.clamp(Math.max(rate, peakRate) / 50_000, 2, Math.max(2, cores() / 2));
     }
 
     private static int cores() {

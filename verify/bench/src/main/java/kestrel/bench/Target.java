@@ -1,5 +1,7 @@
 package kestrel.bench;
 
+import kestrel.cluster.SitesView;
+import kestrel.cluster.Progress;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -43,6 +45,7 @@ public final class Target {
     private final Credential operator;
     private final Listing listing;
     private @Nullable OtherRelease upgradedTo;
+    private boolean mayBePromoted;
 
     public Target(Cluster cluster) {
         this.cluster = cluster;
@@ -71,6 +74,24 @@ public final class Target {
     /** Clients that are made from now on list its gateways too. */
     public void addStandby(Cluster second) {
         standby = second;
+    }
+
+    /** As {@link #addStandby}, for a standby that an operator may promote while the traffic runs. */
+    public void expectPromotionOf(Cluster second) {
+        if (second.sites().filter(SitesView::isStandby).isEmpty()) {
+            throw new CommandException(second.folder().path() + " is not a running standby");
+        }
+        addStandby(second);
+        mayBePromoted = true;
+    }
+
+    /** Moves to such a standby, if it has been promoted. */
+    void followPromotion() {
+        if (mayBePromoted && standby().sites().filter(view -> !view.isStandby()).isPresent()) {
+            Progress.say("the standby has been promoted, so the closing checks read it");
+            mayBePromoted = false;
+            moveToStandby();
+        }
     }
 
     public Cluster standby() {

@@ -111,7 +111,13 @@ final class PairStage implements Sink {
     }
 
     void finish() {
-        desks().forEach(PairRequests::finish);
+        for (PairRequests desk : desks()) {
+            desk.finish();
+            if (desk.requestsRun > 0) {
+                workspace.collectFees(desk.pair.baseAsset(), desk.lineage.baseFees);
+                workspace.collectFees(desk.pair.quoteAsset(), desk.lineage.quoteFees);
+            }
+        }
     }
 
     Collection<PairRequests> desks() {

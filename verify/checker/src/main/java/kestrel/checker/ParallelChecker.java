@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  * and the rest share the accounts. A recording thread waits only when it is 256 MiB ahead of one of them.
  */
 public final class ParallelChecker implements Checker {
-    static final int RECORDS_PER_TICK = 128;
+    private static final int RECORDS_PER_TICK = 128;
     /** A backlog is taken from all lanes in steps, or one lane's reports would pile up waiting for another's. */
     private static final int MAX_TICKS_PER_PASS = 64;
 
@@ -83,11 +83,6 @@ public final class ParallelChecker implements Checker {
     @Override
     public History newHistory() {
         return new Recorder(lanesInto(pairInboxes), clock, RECORDS_PER_TICK);
-    }
-
-    /** For one thread to feed this checker the histories of other machines. */
-    public RecordingMerger newMerger() {
-        return new RecordingMerger(lanesInto(pairInboxes), clock);
     }
 
     @Override

@@ -3,17 +3,23 @@ package kestrel.checker;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
+import java.util.Objects;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import kestrel.checker.accounts.AccountStage;
 import kestrel.checker.accounts.BalanceRead;
 import kestrel.checker.accounts.Balances;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.agrona.collections.Long2LongCounterMap;
 
-/** Compares the venue's listings with the checker's own state, crossing each listed row off. */
+/** Compares the venue's listings with the checker's own state, crossing each listed row off. In a spread check it has one share's stages. */
 final class Reconciliation implements FinalState {
     private final Violations violations;
-    private final List<AccountStage> accountStages;
+    private final List<ValueLimits> valueLimits;
+    /** By number. */
+    private final Int2ObjectHashMap<AccountStage> accountStages = new Int2ObjectHashMap<>();
+
+    private final int accountStageCount;
     private final Int2ObjectHashMap<PairRequests> desks = new Int2ObjectHashMap<>();
     /** By each id of a pair, its first. */
     private final Map<Integer, Integer> origins = new HashMap<>();
@@ -24,17 +30,20 @@ final class Reconciliation implements FinalState {
 
     /** The stages must have finished. */
     Reconciliation(Violations violations, List<PairStage> pairStages, List<AccountStage> accountStages) {
+        this(violations, pairStages, IntStream.range(0, accountStages.size()).boxed().collect(Collectors.toMap(index -> index, accountStages::get)), accountStages.size());
+    }
+
+    /** For some of the stages. It may be given only the rows of their pairs and accounts. */
+    Reconciliation(Violations violations, List<PairStage> pairStages, Map<Integer, AccountStage> accountStages, int accountStageCount) {
         this.violations = violations;
-        this.accountStages = accountStages;
-        ValueLimits.judge(pairStages.stream().map(PairStage::valueLimits).toList(), violations);
-        Balances fees = balancesOf(AccountStage.FEE_ACCOUNT);
+        this.accountStages.putAll(accountStages);
+        this.accountStageCount = accountStageCount;
+        valueLimits = pairStages.stream().map(PairStage::valueLimits).toList();
         for (PairStage stage : pairStages) {
             for (PairRequests desk : stage.desks()) {
                 if (desk.requestsRun > 0) {
                     desks.put(desk.pair.id(), desk);
                     desk.listings.keySet().forEach(id -> origins.put(id, desk.pair.id()));
-                    fees.credit(AccountStage.FEE_ACCOUNT, desk.pair.baseAsset(), desk.lineage.baseFees);
-                    fees.credit(AccountStage.FEE_ACCOUNT, desk.pair.quoteAsset(), desk.lineage.quoteFees);
                 }
             }
         }
@@ -120,6 +129,35 @@ final class Reconciliation implements FinalState {
 
     @Override
     public Verdict verdict() {
+        return Tally.judge(List.of(tally(true)));
+    }
+
+    @Override
+    public Verdict historyVerdict() {
+        return Tally.judge(List.of(tally(false)));
+    }
+
+    /** Judges all that needs no other share, with the listings or without. */
+    Tally tally(boolean isListed) {
+        Map<Long, Long> surplus = new HashMap<>();
+        if (isListed) {
+            findUnlisted();
+            listedTotals.forEach(surplus::put);
+            for (AccountStage stage : accountStages.values()) {
+                stage.balances.transferred.forEach((asset, units) -> surplus.merge(asset, -units, Long::sum));
+            }
+        }
+        Verdict own = violations.verdict(
+                desks.values().stream().mapToLong(desk -> desk.requestsRun).sum(),
+                desks.values().stream()
+                        .mapToLong(desk -> desk.lineage.trades.count())
+                        .sum(),
+                accountStages.values().stream().mapToLong(stage -> stage.reads).sum(),
+                accountStages.values().stream().mapToLong(stage -> stage.inconclusive).sum());
+        return new Tally(own, surplus, ValueLimits.join(valueLimits));
+    }
+
+    private void findUnlisted() {
         for (PairRequests desk : desks.values()) {
             desk.rules.book.forEach(
                     order -> violations.add(Promise.FINAL_ORDERS, describe(desk, order) + " is not listed"));
@@ -127,32 +165,10 @@ final class Reconciliation implements FinalState {
             ledgerOf(desk.pair.id());
         }
         ledger.forEachInt(this::compareTrades);
-        Map<Long, Long> surplus = new TreeMap<>();
-        listedTotals.forEach(surplus::put);
-        for (AccountStage stage : accountStages) {
+        for (AccountStage stage : accountStages.values()) {
             Table rows = stage.balances.rows;
             rows.forEach(row -> crossOff(rows, row, 0, 0));
-            stage.balances.transferred.forEach((asset, units) -> surplus.merge(asset, -units, Long::sum));
         }
-        surplus.forEach((asset, units) -> {
-            if (units != 0) {
-                violations.add(
-                        Promise.CONSERVATION,
-                        "asset " + asset + ": balances differ from deposits less withdrawals by " + units);
-            }
-        });
-        return historyVerdict();
-    }
-
-    @Override
-    public Verdict historyVerdict() {
-        return violations.verdict(
-                desks.values().stream().mapToLong(desk -> desk.requestsRun).sum(),
-                desks.values().stream()
-                        .mapToLong(desk -> desk.lineage.trades.count())
-                        .sum(),
-                accountStages.stream().mapToLong(stage -> stage.reads).sum(),
-                accountStages.stream().mapToLong(stage -> stage.inconclusive).sum());
     }
 
     private void crossOff(Table rows, int row, long total, long available) {
@@ -187,7 +203,7 @@ final class Reconciliation implements FinalState {
     }
 
     private Balances balancesOf(long account) {
-        return accountStages.get(AccountStage.indexOf(account, accountStages.size())).balances;
+        return Objects.requireNonNull(accountStages.get(AccountStage.indexOf(account, accountStageCount))).balances;
     }
 
     private static String describe(PairRequests desk, int order) {

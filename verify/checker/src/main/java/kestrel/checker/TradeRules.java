@@ -206,7 +206,9 @@ final class TradeRules {
 
     /** A read of another account than the request's does not wait for a request in pieces. */
     private Effect releaseOfOther(Request request, int order) {
-        return workspace.effect.reset(book.account(order), request.sentTick, workspace.now(), workspace.now());
+        // The record that lets the request run may be another thread's, and a little older than the result.
+        long told = Math.max(workspace.now(), request.resultTick);
+        return workspace.effect.reset(book.account(order), request.sentTick, told, told);
     }
 
     private int rest(Request request, long id, Action action, long quantity, long open, long held) {

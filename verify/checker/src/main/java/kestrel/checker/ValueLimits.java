@@ -1,5 +1,8 @@
 package kestrel.checker;
 
+import java.io.DataInput;
+import java.io.DataOutput;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -71,17 +74,70 @@ final class ValueLimits {
         maker(account, pair).hasLadderLeft = true;
     }
 
-    /** Once the stages have finished. */
-    static void judge(List<ValueLimits> stages, Violations violations) {
-        Map<Owner, Maker> all = new HashMap<>();
+    /** What the stages have seen together, once they have finished. */
+    static ValueLimits join(List<ValueLimits> stages) {
+        ValueLimits all = new ValueLimits();
         stages.forEach(stage -> stage.makers.forEach((owner, part) -> {
-            Maker whole = all.computeIfAbsent(owner, _ -> new Maker());
+            Maker whole = all.makers.computeIfAbsent(owner, _ -> new Maker());
             whole.limits.addAll(part.limits);
             whole.fills.addAll(part.fills);
             whole.tripTicks.addAll(part.tripTicks);
             whole.hasLadderLeft |= part.hasLadderLeft;
         }));
-        all.forEach((owner, maker) -> {
+        return all;
+    }
+
+    /** Writes what {@link #join} needs. */
+    void write(DataOutput out) throws IOException {
+        out.writeInt(makers.size());
+        for (var entry : makers.entrySet()) {
+            Maker maker = entry.getValue();
+            write(out, entry.getKey().account, entry.getKey().asset);
+            out.writeBoolean(maker.hasLadderLeft);
+            out.writeInt(maker.limits.size());
+            for (Limit limit : maker.limits) {
+                write(out, limit.units, limit.windowMicros, limit.sentTick, limit.doneTick);
+            }
+            out.writeInt(maker.fills.size());
+            for (Fill fill : maker.fills) {
+                write(out, fill.pair, fill.venueMicros, fill.units, fill.fromTick, fill.toTick);
+                out.writeBoolean(fill.tripped);
+            }
+            out.writeInt(maker.tripTicks.size());
+            for (long tick : maker.tripTicks) {
+                out.writeLong(tick);
+            }
+        }
+    }
+
+    private static void write(DataOutput out, long... numbers) throws IOException {
+        for (long number : numbers) {
+            out.writeLong(number);
+        }
+    }
+
+    static ValueLimits read(DataInput in) throws IOException {
+        ValueLimits all = new ValueLimits();
+        for (int owners = in.readInt(); owners > 0; owners--) {
+            Maker maker = new Maker();
+            all.makers.put(new Owner(in.readLong(), (int) in.readLong()), maker);
+            maker.hasLadderLeft = in.readBoolean();
+            for (int left = in.readInt(); left > 0; left--) {
+                maker.limits.add(new Limit(in.readLong(), in.readLong(), in.readLong(), in.readLong()));
+            }
+            for (int left = in.readInt(); left > 0; left--) {
+                maker.fills.add(new Fill((int) in.readLong(), in.readLong(), in.readLong(), in.readLong(), in.readLong(), in.readBoolean()));
+            }
+            for (int left = in.readInt(); left > 0; left--) {
+                maker.tripTicks.add(in.readLong());
+            }
+        }
+        return all;
+    }
+
+    /** For the {@link #join} of all stages. */
+    void judge(Violations violations) {
+        makers.forEach((owner, maker) -> {
             String whose = "the limit of account " + owner.account + " in asset " + owner.asset;
             if (!maker.tripTicks.stream()
                     .allMatch(tick -> maker.limits.stream().anyMatch(limit -> mayBeReached(maker, limit, tick)))) {

@@ -21,6 +21,16 @@ public final class Violations {
         }
     }
 
+    /** Adds all that another checker has found. */
+    synchronized void addAll(Verdict other) {
+        other.examples().forEach(example -> add(example.promise(), example.message()));
+        other.counts().forEach((promise, all) -> {
+            long unnamed = all - other.examples().stream().filter(example -> example.promise() == promise).count();
+            count += unnamed;
+            counts.merge(promise, unnamed, Long::sum);
+        });
+    }
+
     synchronized long count() {
         return count;
     }

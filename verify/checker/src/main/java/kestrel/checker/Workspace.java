@@ -91,6 +91,16 @@ final class Workspace {
         forward(words, 0);
     }
 
+    /** Tells the stage of the fees' account what a pair has earned. */
+    void collectFees(int asset, long units) {
+        words[0] = Header.of(Header.FUNDED, 5, 0, Header.FEES, 0);
+        words[Header.TICK] = now;
+        words[Header.ACCOUNT] = AccountStage.FEE_ACCOUNT;
+        words[3] = asset;
+        words[4] = units;
+        forward(words, 0);
+    }
+
     void forward(long[] record, int at) {
         accountStages[AccountStage.indexOf(record[at + Header.ACCOUNT], accountStages.length)].accept(record, at);
     }

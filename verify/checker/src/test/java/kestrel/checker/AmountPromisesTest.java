@@ -81,10 +81,11 @@ class AmountPromisesTest {
     }
 
     private static Verdict check(String history, boolean oldRules) {
-        DirectChecker checker = new DirectChecker(List.of(PAIR));
-        if (oldRules) {
-            checker.allowOldRules();
+        if (!oldRules) {
+            return Script.check(history, List.of(PAIR));
         }
+        DirectChecker checker = new DirectChecker(List.of(PAIR));
+        checker.allowOldRules();
         return Script.check(history.lines().toList(), checker);
     }
 }

@@ -283,6 +283,6 @@ class AuctionPromisesTest {
     }
 
     private static Verdict check(String history) {
-        return Script.check(history.lines().toList(), new DirectChecker(List.of(PAIR)));
+        return Script.check(history, List.of(PAIR));
     }
 }

@@ -127,6 +127,6 @@ class OverflowPromisesTest {
 
     private static Verdict check(String history) {
         String text = (START + history).replaceAll("(\\d)E\\b", "$1" + "0".repeat(18));
-        return Script.check(text.lines().toList(), new DirectChecker(List.of(PAIR)));
+        return Script.check(text, List.of(PAIR));
     }
 }

@@ -279,6 +279,6 @@ class QuotePromisesTest {
     }
 
     private static Verdict check(String history) {
-        return Script.check(history.lines().toList(), new DirectChecker(List.of(PAIR)));
+        return Script.check(history, List.of(PAIR));
     }
 }

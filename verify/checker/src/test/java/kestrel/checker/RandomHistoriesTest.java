@@ -186,21 +186,7 @@ class RandomHistoriesTest {
     }
 
     private static Verdict checkWithAHistoryPerAccount(List<String> lines, long spoolBytes) {
-        try (Checker checker = new ParallelChecker(Script.PAIRS, 4, spoolBytes)) {
-            List<History> histories = Stream.generate(checker::newHistory)
-                    .limit(RandomRun.ACCOUNTS + 1)
-                    .toList();
-            Script script = new Script();
-            for (String line : lines) {
-                if (!Script.isListing(line)) {
-                    String[] words = line.split(" ", -1);
-                    script.play(
-                            line,
-                            histories.get(Integer.parseInt(words[Character.isDigit(words[1].charAt(0)) ? 1 : 2])));
-                }
-            }
-            return script.list(lines, checker.finish());
-        }
+        return Script.checkWithAHistoryPerAccount(lines, new ParallelChecker(Script.PAIRS, 4, spoolBytes));
     }
 
     private static boolean passes(List<String> lines) {

@@ -1,5 +1,8 @@
 package kestrel.checker;
 
+import static org.assertj.core.api.Assertions.assertThat;
+import java.util.stream.Stream;
+import kestrel.checker.spread.Division;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -22,7 +25,40 @@ final class Script {
     private String[] words = {};
 
     static Verdict check(String text) {
-        return check(text.lines().toList(), new DirectChecker(PAIRS));
+        return check(text, PAIRS);
+    }
+
+    /**
+     * Gives the direct form's verdict, and insists that a check spread over three shares finds as much of everything. Each
+     * record has a round to itself, since what else a wrong answer seems to break depends on how far the sweep has come.
+     */
+    static Verdict check(String text, List<Pair> pairs) {
+        List<String> lines = text.lines().toList();
+        Verdict direct = check(lines, new DirectChecker(pairs));
+        assertThat(check(lines, new PipedChecker(pairs, new Division(1, 3, 3, 3), CheckerShare.ROUND_MICROS)))
+                .usingRecursiveComparison()
+                .ignoringFields("examples")
+                .isEqualTo(direct);
+        return direct;
+    }
+
+    /** For a {@link RandomRun}'s history. */
+    static Verdict checkWithAHistoryPerAccount(List<String> lines, Checker checker) {
+        try (checker) {
+            List<History> histories = Stream.generate(checker::newHistory)
+                    .limit(RandomRun.ACCOUNTS + 1)
+                    .toList();
+            Script script = new Script();
+            for (String line : lines) {
+                if (!isListing(line)) {
+                    String[] words = line.split(" ", -1);
+                    script.play(
+                            line,
+                            histories.get(Integer.parseInt(words[Character.isDigit(words[1].charAt(0)) ? 1 : 2])));
+                }
+            }
+            return script.list(lines, checker.finish());
+        }
     }
 
     /** The verdict covers the listings if the text has any. */

@@ -114,6 +114,6 @@ class StopPromisesTest {
     }
 
     private static Verdict check(String history) {
-        return Script.check(history.lines().toList(), new DirectChecker(List.of(PAIR)));
+        return Script.check(history, List.of(PAIR));
     }
 }

@@ -81,7 +81,7 @@ class TermsPromisesTest {
     }
 
     private static List<Violation> check(String history) {
-        return Script.check(history.lines().toList(), new DirectChecker(List.of(PAIR)))
+        return Script.check(history, List.of(PAIR))
                 .examples();
     }
 }

@@ -13,15 +13,13 @@ import java.util.stream.IntStream;
 /**
  * Measures the checker on a correct history: 2 million accounts, 400 pairs, a fifth of the requests on one pair, and half
  * from ten accounts. Each recording thread owns some pairs, and answers a request a thousand requests after sending it.
- * Arguments: checker threads (0 for the direct form), recording threads, requests, resting orders. With a fifth, {@code merged},
- * the histories go through recordings on disk and a merger, as those of generators do. It also prints the busiest threads' processor time.
+ * Arguments: checker threads (0 for the direct form), recording threads, requests, resting orders. It also prints the busiest threads' processor time.
  */
 final class Throughput {
     private static final int ACCOUNTS = 2_000_000;
     private static final int PAIRS = 400;
     private static final int ASSETS = 5;
     private static final int IN_FLIGHT = 1_000;
-    private static final long MERGED_RATE = 2_000_000;
     private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
 
     private final History history;
@@ -53,23 +51,10 @@ final class Throughput {
                 funding.funded(1 + row / ASSETS, (int) (row % ASSETS), 1L << 40);
             }
             long start = System.nanoTime();
-            if (arguments.length > 4) {
-                List<Recording> recordings = record(threads, requests, resting);
-                start = System.nanoTime();
-                long before = THREADS.getCurrentThreadCpuTime();
-                ((ParallelChecker) checker)
-                        .newMerger()
-                        .merge(recordings.stream()
-                                .<Supplier<byte[]>>map(recording -> () -> nextChunk(recording))
-                                .toList());
-                System.out.printf("merger: %d ns a request%n", (THREADS.getCurrentThreadCpuTime() - before) / requests);
-                recordings.forEach(Recording::close);
-            } else {
-                IntStream.range(0, threads)
-                        .parallel()
-                        .forEach(thread -> new Throughput(checker.newHistory(), thread, threads, resting / threads)
-                                .run(requests / threads));
-            }
+            IntStream.range(0, threads)
+                    .parallel()
+                    .forEach(thread -> new Throughput(checker.newHistory(), thread, threads, resting / threads)
+                            .run(requests / threads));
             long recorded = System.nanoTime();
             printBusiestThreads(requests);
             FinalState state = checker.finish();
@@ -84,32 +69,6 @@ final class Throughput {
                     heapBytes >> 20,
                     state.historyVerdict());
         }
-    }
-
-    static byte[] nextChunk(Recording recording) {
-        List<byte[]> taken = new ArrayList<>();
-        recording.take((chunk, length) -> taken.add(Arrays.copyOf(chunk, length)));
-        return taken.getFirst();
-    }
-
-    /** On a clock by which all of them together send {@link #MERGED_RATE} requests a second. */
-    private static List<Recording> record(int threads, long requests, int resting) {
-        Path folder = Path.of(System.getProperty("java.io.tmpdir"));
-        return IntStream.range(0, threads)
-                .parallel()
-                .mapToObj(thread -> {
-                    long[] step = {0};
-                    Recording recording = new Recording(
-                            thread, () -> 1 + step[0] * threads * 1_000_000 / MERGED_RATE, 64 << 20, folder);
-                    Throughput sender = new Throughput(recording.history(), thread, threads, resting / threads);
-                    for (; step[0] < requests / threads + IN_FLIGHT; step[0]++) {
-                        sender.step(step[0], requests / threads);
-                        recording.spill();
-                    }
-                    recording.end();
-                    return recording;
-                })
-                .toList();
     }
 
     private static void printBusiestThreads(long requests) {

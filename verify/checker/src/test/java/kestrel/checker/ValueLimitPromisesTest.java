@@ -84,7 +84,7 @@ class ValueLimitPromisesTest {
     }
 
     private static List<Promise> broken(String history) {
-        return Script.check(history.lines().toList(), new DirectChecker(PAIRS)).examples().stream()
+        return Script.check(history, PAIRS).examples().stream()
                 .map(Violation::promise)
                 .toList();
     }

@@ -1,5 +1,7 @@
 package kestrel.system;
 
+import java.util.stream.IntStream;
+import kestrel.bench.fleet.CheckerHost;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -31,9 +33,11 @@ import org.junit.jupiter.api.io.TempDir;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
-/** A bench whose traffic comes from generators, here on threads and over loopback. */
+/** A bench whose traffic comes from generators, and is checked by the director or by checkers, here on threads and over loopback. */
 @Timeout(600)
 class FleetTest {
+    private static final int GENERATORS = 2;
+
     @Test
     void mergesTheGeneratorsFiguresAndChecksAllTheirAnswers(@TempDir Path files) throws IOException {
         try (ScratchCluster scratch =
@@ -42,9 +46,9 @@ class FleetTest {
             String dir = scratch.cluster().folder().path().toString();
             Address address = freeAddress();
 
-            List<CompletableFuture<Void>> generators = generators(scratch, address);
+            List<CompletableFuture<Void>> members = members(scratch, address, 0);
             Settings settings = new Settings();
-            settings.fleet = new Fleet.Plan(address, generators.size());
+            settings.fleet = new Fleet.Plan(address, GENERATORS, 0, 2);
             settings.accounts = 2000;
             settings.rate = 2000;
             settings.warmUp = Duration.ofSeconds(3);
@@ -53,7 +57,7 @@ class FleetTest {
             settings.readAfterFills = true;
             settings.cancelEverything = true;
             Summary summary = Bench.run(new Target(scratch.cluster()), settings, Duration.ofSeconds(2));
-            generators.forEach(CompletableFuture::join);
+            members.forEach(CompletableFuture::join);
 
             JsonNode figures = JsonMapper.shared().readTree(summary.json());
             assertThat(summary.violations).isZero();
@@ -66,25 +70,30 @@ class FleetTest {
                     .isLessThan(6000);
             assertThat(figures.get("checked_reads").asLong()).isPositive();
 
-            generators = generators(scratch, address);
+            members = members(scratch, address, 2);
+            settings.fleet = new Fleet.Plan(address, GENERATORS, 2, 2);
             Path gift = Files.writeString(files.resolve("gift.csv"), "account,asset,amount\n5,USD,0.00000001\n");
             try (Run run = new Run(new Target(scratch.cluster()), settings)) {
                 run.start();
                 assertThat(Invocation.of("deposit", "--dir", dir, "--batch", "gift", "--file", gift.toString())
                                 .code())
                         .isZero();
-                assertThat(run.finish().violations).isGreaterThanOrEqualTo(2);
+                Summary gifted = run.finish();
+                assertThat(gifted.violations).isGreaterThanOrEqualTo(2);
+                assertThat(JsonMapper.shared().readTree(gifted.json()).get("checked_requests").asLong()).isGreaterThan(gifted.sent);
             }
-            generators.forEach(CompletableFuture::join);
+            members.forEach(CompletableFuture::join);
         }
     }
 
-    private static List<CompletableFuture<Void>> generators(ScratchCluster scratch, Address address) {
+    private static List<CompletableFuture<Void>> members(ScratchCluster scratch, Address address, int checkers) {
         Target target = new Target(scratch.cluster());
-        return Stream.generate(() -> CompletableFuture.runAsync(
-                        () -> Generator.serve(target, address),
+        Runnable generator = () -> Generator.serve(target, address);
+        Runnable checker = () -> CheckerHost.serve(target.folder(), address);
+        return IntStream.range(0, GENERATORS + checkers)
+                .mapToObj(index -> CompletableFuture.runAsync(
+                        index < GENERATORS ? generator : checker,
                         task -> Thread.ofPlatform().daemon().start(task)))
-                .limit(2)
                 .toList();
     }
 

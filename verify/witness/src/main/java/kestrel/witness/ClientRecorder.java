@@ -265,7 +265,7 @@ public final class ClientRecorder {
         Outcome outcome = requireNonNull(report.outcome);
         boolean late = outcome == Outcome.STALE && !isPastItsDeadline(request);
         // The checker judges whether a stop may end so as it enters.
-        boolean entering = lastTriggered.getOrDefault(report.account, -1L) == report.pairSeq;
+        boolean entering = late && lastTriggered.getOrDefault(report.account, -1L) == report.pairSeq;
         if (late && !entering && !isLate.test(report)) {
             throw new IllegalStateException("a request that cannot have been late ended as stale: " + report);
         }

@@ -1,10 +1,15 @@
 package kestrel.bench.fleet;
 
-/** What the director asks of a generator. The first two have a line of their own, since the others can take long. */
+/** What the director asks of a generator or a checker. The first has a line of its own, since the others can take long. */
 enum Command {
-    /** Sets the clock's offset, and asks for the generator's own time. */
+    /** Sets the clock's offset, and asks for the other's own time. */
     CLOCK,
-    TAKE_CHUNK,
+    // Of a checker.
+    OFFER_TO_CHECK,
+    CHECK,
+    CHECK_STATUS,
+    TALLY,
+    // Of a generator.
     CONNECT,
     CANCEL,
     TELL_ORIGIN,
@@ -24,5 +29,6 @@ enum Command {
     SUMMARY,
     END_RECORD,
     DISCONNECT,
+    // Of both.
     LEAVE
 }

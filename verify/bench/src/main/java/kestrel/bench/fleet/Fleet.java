@@ -1,5 +1,7 @@
 package kestrel.bench.fleet;
 
+import kestrel.checker.Checker;
+import kestrel.checker.History;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
@@ -27,8 +29,6 @@ import kestrel.bench.load.Load;
 import kestrel.bench.load.LoadPlan;
 import kestrel.bench.load.Origin;
 import kestrel.bench.load.SampledRequests.Journey;
-import kestrel.checker.ParallelChecker;
-import kestrel.checker.RecordingMerger;
 import kestrel.client.Client;
 import kestrel.client.ClientOptions;
 import kestrel.cluster.CommandException;
@@ -41,33 +41,47 @@ import kestrel.protocol.funds.OpenOrder;
 import kestrel.runtime.EventLoop;
 import kestrel.runtime.LoopThread;
 
-/** Directs generators on other machines. Their figures merge into one summary, and their records into one checker. */
+/** Directs generators and checkers on other machines. Their figures merge into one summary, and their findings into one verdict. */
 public final class Fleet implements Generators {
     static final Duration GATHERING = Duration.ofMinutes(3);
     static final Duration SILENCE = Duration.ofSeconds(30);
 
-    /** Where to wait for generators, and for how many. */
-    public record Plan(Address address, int generators) {}
+    /**
+     * Where to wait for generators and checkers, and for how many.
+     *
+     * @param checkers zero to check on this machine
+     * @param checkerThreads on each machine that checks, or zero to go by its cores
+     */
+    public record Plan(Address address, int generators, int checkers, int checkerThreads) {}
 
     private final LoadPlan plan;
     private final ApiKind api;
     private final Origin origin;
     private final List<Member> members;
+    private final List<Member> generators;
+    private final FleetCheck check;
     private final int threadsEach;
     private final CompletableFuture<Client> client = new CompletableFuture<>();
     private final LoopThread loop;
     private final ExecutorService threads = Executors.newCachedThreadPool(
             Thread.ofPlatform().name("fleet").daemon().factory());
-    private CompletableFuture<?> merged = CompletableFuture.completedFuture(true);
 
-    /** Returns once all generators have joined. */
+    /** Returns once all have joined. */
     public Fleet(Plan fleet, LoadPlan plan, ApiKind api, Target target, Origin origin) {
         this.plan = plan;
         this.api = api;
         this.origin = origin;
         threadsEach = plan.threads() / fleet.generators();
-        members = gather(fleet, target.folder().spec().secret().get().newest());
-        members.forEach(Member::start);
+        String secret = target.folder().spec().secret().get().newest();
+        members = gather(fleet, secret);
+        generators = withJob(members, Member.Job.GENERATOR);
+        try {
+            members.forEach(Member::start);
+            check = new FleetCheck(fleet, generators, withJob(members, Member.Job.CHECKER), plan.threads(), target.listing(), secret);
+        } catch (RuntimeException e) {
+            members.forEach(Member::close);
+            throw e;
+        }
         ClientOptions options = target.clientOptions().apply(0).accounts(Accounts.none());
         loop = LoopThread.start("director", EventLoop.Options.defaults(), platform -> {
             client.complete(new Client(platform, options, _ -> {}));
@@ -75,11 +89,22 @@ public final class Fleet implements Generators {
         });
     }
 
+    /** The check that the generators record into. */
+    public Checker checker() {
+        return check.checker;
+    }
+
+    /** How far the check is behind the traffic. */
+    public long checkLagNanos() {
+        return check.lagNanos();
+    }
+
     @Override
     public void awaitConnections() {
         askEach(Command.CONNECT, (index, out) -> {
             plan.write(out);
             out.varint((long) index * threadsEach).varint(threadsEach).code(api);
+            check.plan.write(out);
         });
         call(own -> own.whenReady().thenApply(_ -> true).orTimeout(Load.PATIENCE.toSeconds(), TimeUnit.SECONDS));
     }
@@ -90,25 +115,14 @@ public final class Fleet implements Generators {
     }
 
     @Override
-    public void recordInto(ParallelChecker checker) {
+    public void recordInto(Supplier<History> ownHistories) {
         ask(Command.TELL_ORIGIN).forEach(origin::include);
-        long epochNanos = System.nanoTime();
-        askEach(Command.RECORD, (_, out) -> origin.write(out).i64(epochNanos));
-        AtomicLong roomBytes = new AtomicLong(Runtime.getRuntime().maxMemory() / 5 * 2);
-        List<Supplier<byte[]>> recordings = new ArrayList<>();
-        for (Member member : members) {
-            for (int i = 0; i < threadsEach; i++) {
-                recordings.add(member.fetchRecording(roomBytes));
-            }
-        }
-        RecordingMerger merger = checker.newMerger();
-        merged = CompletableFuture.runAsync(() -> merger.merge(recordings), threads);
+        askEach(Command.RECORD, (_, out) -> origin.write(out));
     }
 
     @Override
     public void endRecord() {
         ask(Command.END_RECORD);
-        loop.await(merged);
     }
 
     @Override
@@ -191,7 +205,7 @@ public final class Fleet implements Generators {
     public Summary summary() {
         Summary summary = new Summary();
         ask(Command.SUMMARY).forEach(summary::add);
-        summary.figure("generators", (long) members.size());
+        summary.figure("generators", (long) generators.size());
         return summary;
     }
 
@@ -210,31 +224,39 @@ public final class Fleet implements Generators {
             members.forEach(Member::dismiss);
         } finally {
             members.forEach(Member::close);
+            check.close();
             threads.shutdown();
         }
     }
 
-    /** Each generator makes two lines under one name: first for commands, then for its record. */
+    private static List<Member> withJob(List<Member> members, Member.Job job) {
+        return members.stream().filter(member -> member.job == job).toList();
+    }
+
+    /** Each member makes two lines under one name: first for commands, then for its clock. */
     private static List<Member> gather(Plan fleet, String secret) {
-        Progress.say("waiting for " + fleet.generators() + " generators at " + fleet.address());
+        String wanted = fleet.generators() + " generators" + (fleet.checkers() == 0 ? "" : " and " + fleet.checkers() + " checkers");
+        Progress.say("waiting for " + wanted + " at " + fleet.address());
+        int count = fleet.generators() + fleet.checkers();
         List<Member> members = new ArrayList<>();
         Map<String, Line> halfJoined = new HashMap<>();
         long deadline = System.nanoTime() + GATHERING.toNanos();
         try (ServerSocket server = new ServerSocket()) {
-            server.bind(
-                    new InetSocketAddress(
-                            fleet.address().host(), fleet.address().port()),
-                    2 * fleet.generators());
-            while (members.size() < fleet.generators()) {
+            server.bind(new InetSocketAddress(fleet.address().host(), fleet.address().port()), 2 * count);
+            while (members.size() < count) {
                 server.setSoTimeout((int) Math.max(1, TimeUnit.NANOSECONDS.toMillis(deadline - System.nanoTime())));
                 admit(server.accept(), secret, halfJoined, members);
+                if (withJob(members, Member.Job.GENERATOR).size() > fleet.generators()
+                        || withJob(members, Member.Job.CHECKER).size() > fleet.checkers()) {
+                    throw new IOException("one " + members.getLast().job + " too many");
+                }
             }
             return members;
         } catch (IOException e) {
             members.forEach(Member::close);
             throw new CommandException(
-                    "%d of %d generators joined at %s: %s"
-                            .formatted(members.size(), fleet.generators(), fleet.address(), e.getMessage()),
+                    "waited for %s at %s; generators that joined: %d, checkers: %d (%s)"
+                            .formatted(wanted, fleet.address(), withJob(members, Member.Job.GENERATOR).size(), withJob(members, Member.Job.CHECKER).size(), e.getMessage()),
                     e);
         } finally {
             halfJoined.values().forEach(Line::close);
@@ -244,13 +266,14 @@ public final class Fleet implements Generators {
     private static void admit(Socket socket, String secret, Map<String, Line> halfJoined, List<Member> members) {
         try {
             Line line = Line.greet(socket, secret, true);
-            String name = line.receiveShort().text();
+            Decoder introduction = line.receiveShort();
+            String name = introduction.text();
             Line control = halfJoined.remove(name);
             line.patience(control == null ? Duration.ZERO : SILENCE);
             if (control == null) {
                 halfJoined.put(name, line);
             } else {
-                members.add(new Member(control, line));
+                members.add(new Member(introduction.code(Member.Job.values()), control, line));
             }
         } catch (IOException e) {
             Progress.say("turned away " + socket.getInetAddress().getHostAddress() + ": " + e.getMessage());
@@ -266,9 +289,9 @@ public final class Fleet implements Generators {
     }
 
     private List<Decoder> askEach(Command command, BiConsumer<Integer, Encoder> question) {
-        List<CompletableFuture<Decoder>> answers = IntStream.range(0, members.size())
+        List<CompletableFuture<Decoder>> answers = IntStream.range(0, generators.size())
                 .mapToObj(index -> CompletableFuture.supplyAsync(
-                        () -> members.get(index).ask(command, out -> question.accept(index, out)), threads))
+                        () -> generators.get(index).ask(command, out -> question.accept(index, out)), threads))
                 .toList();
         return answers.stream().map(loop::await).toList();
     }

@@ -20,7 +20,7 @@ import kestrel.bench.load.Load;
 import kestrel.bench.load.LoadPlan;
 import kestrel.bench.load.Origin;
 import kestrel.bench.load.SampledRequests.Journey;
-import kestrel.checker.Recording;
+import kestrel.checker.spread.Recording;
 import kestrel.cluster.CommandException;
 import kestrel.cluster.Progress;
 import kestrel.platform.Address;
@@ -33,110 +33,56 @@ import org.jspecify.annotations.Nullable;
 
 /** One machine's share of a run's load. It stops when the run ends, or when its director is lost. */
 public final class Generator {
-    private static final Duration REDIAL = Duration.ofMillis(200);
-    private static final Duration SPILL_GAP = Duration.ofMillis(50);
-
     private final Target target;
+    private final Address director;
+    private final String secret;
+    private final Membership membership;
     private final Origin origin;
     private final List<Recording> recordings = new CopyOnWriteArrayList<>();
     private @Nullable Load load;
     private Supplier<List<Journey>> journeys = List::of;
-    private int firstThread;
-    private volatile boolean hasEnded;
+    private @Nullable RecordLines lines;
 
-    /** The director's clock less this machine's. */
-    private volatile long offsetNanos;
-
-    private Generator(Target target) {
+    private Generator(Target target, Address director, String secret, Membership membership) {
         this.target = target;
+        this.director = director;
+        this.secret = secret;
+        this.membership = membership;
         origin = new Origin(target.listing().pairs().size());
     }
 
     /** Waits for the director to listen, and serves one run. */
     public static void serve(Target target, Address director) {
-        Generator generator = new Generator(target);
         String secret = target.folder().spec().secret().get().newest();
-        String name = UUID.randomUUID().toString();
-        try (Line control = dial(director, secret, name);
-                Line record = dial(director, secret, name)) {
-            Progress.say("joined the run at " + director);
-            control.patience(Duration.ZERO);
-            record.patience(Fleet.GATHERING.plus(Fleet.SILENCE));
-            Thread.ofPlatform().name("record").daemon().start(() -> generator.serveRecord(record, control));
-            Thread.ofPlatform().name("spill").daemon().start(() -> generator.spillRecord(control));
-            control.serve(generator::obey);
-        } catch (IOException e) {
-            throw new CommandException("lost the bench at " + director + ": " + e, e);
-        } finally {
-            if (generator.load != null) {
-                generator.load.close();
-            }
-            generator.hasEnded = true;
-        }
-    }
-
-    private static Line dial(Address director, String secret, String name) throws IOException {
-        long deadline = System.nanoTime() + Fleet.GATHERING.toNanos();
-        while (true) {
+        try (Membership membership = new Membership(director, secret, Member.Job.GENERATOR)) {
+            Generator generator = new Generator(target, director, secret, membership);
             try {
-                Line line = Line.greet(new Socket(director.host(), director.port()), secret, false);
-                line.send(new Encoder().text(name));
-                return line;
-            } catch (ConnectException e) {
-                if (System.nanoTime() > deadline) {
-                    throw e;
-                }
-                LockSupport.parkNanos(REDIAL.toNanos());
+                membership.serve(generator::obey, () -> generator.recordings.forEach(Recording::throwIfFailed));
+            } finally {
+                generator.stop();
             }
         }
     }
 
-    private void serveRecord(Line record, Line control) {
-        try {
-            record.serve((command, question, answer) -> {
-                if (command == Command.CLOCK) {
-                    offsetNanos = question.i64();
-                    answer.i64(System.nanoTime());
-                    shortenPatience(record);
-                } else {
-                    recordings.get(question.count()).take((chunk, length) -> answer.raw(chunk, 0, length));
-                }
-            });
-        } catch (IOException _) {
-            control.close();
+    private void stop() {
+        if (load != null) {
+            load.close();
         }
-    }
-
-    private void spillRecord(Line control) {
-        try {
-            while (!hasEnded) {
-                if (recordings.stream().filter(Recording::spill).count() == 0) {
-                    LockSupport.parkNanos(SPILL_GAP.toNanos());
-                }
-            }
-        } catch (UncheckedIOException e) {
-            Progress.say(String.valueOf(e.getMessage()));
-            control.close();
-        } finally {
-            recordings.forEach(Recording::close);
-        }
-    }
-
-    private static void shortenPatience(Line record) {
-        try {
-            record.patience(Fleet.SILENCE);
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
+        recordings.forEach(Recording::close);
+        if (lines != null) {
+            lines.close();
         }
     }
 
     private void obey(Command command, Decoder question, Encoder answer) {
+        long offsetNanos = membership.offsetNanos();
         switch (command) {
             case CONNECT -> {
                 LoadPlan plan = LoadPlan.read(question, target.listing());
-                firstThread = question.count();
+                int firstThread = question.count();
                 int threads = question.count();
                 ApiEndpoints endpoints = target.entrance(question.code(ApiKind.values()));
+                startRecordings(CheckPlan.read(question, director), firstThread, threads);
                 load = new Load(plan, firstThread, threads, target::clientOptions, endpoints, origin);
                 load.awaitConnections();
             }
@@ -146,8 +92,7 @@ public final class Generator {
             case TELL_ORIGIN -> origin.write(answer);
             case RECORD -> {
                 origin.include(question);
-                long epochNanos = question.i64();
-                load().recordInto(() -> newRecording(epochNanos).history());
+                load().recordInto(recordings.stream().map(Recording::history).iterator()::next);
             }
             case PLACE_DEEP_ORDERS -> load().placeDeepOrders();
             case START -> load().start(question.i64() - offsetNanos, question.i64() - offsetNanos, question.flag());
@@ -169,18 +114,18 @@ public final class Generator {
             }
             case END_RECORD -> recordings.forEach(Recording::end);
             case DISCONNECT -> load().disconnect();
-            case CLOCK, TAKE_CHUNK, LEAVE -> {}
+            default -> throw new IllegalArgumentException("a generator cannot " + command);
         }
     }
 
-    private Recording newRecording(long epochNanos) {
-        Recording recording = new Recording(
-                firstThread + recordings.size(),
-                () -> (System.nanoTime() + offsetNanos - epochNanos) / 1000,
-                Runtime.getRuntime().maxMemory() / 4,
-                Path.of(System.getProperty("java.io.tmpdir")));
-        recordings.add(recording);
-        return recording;
+    /** They stay empty until the traffic is about to start. Meanwhile they let the checker take in the funding. */
+    private void startRecordings(CheckPlan plan, int firstThread, int threads) {
+        lines = new RecordLines(plan, secret);
+        for (int number = firstThread; number < firstThread + threads; number++) {
+            Recording recording = lines.newRecording(number, threads, () -> System.nanoTime() + membership.offsetNanos());
+            recordings.add(recording);
+            recording.startSending(lines);
+        }
     }
 
     private Load load() {

@@ -1,5 +1,7 @@
 package kestrel.bench.fleet;
 
+import java.io.InputStream;
+import java.io.OutputStream;
 import java.io.BufferedInputStream;
 import java.io.BufferedOutputStream;
 import java.io.DataInputStream;
@@ -22,11 +24,11 @@ import kestrel.protocol.Encoder;
 import kestrel.protocol.MalformedException;
 
 /**
- * A connection on which the director asks and a generator answers. Both ends prove the cluster's secret. It is not
+ * A connection on which the director asks and a member of its fleet answers, or that carries a stream to a checker. Both ends prove the cluster's secret. It is not
  * encrypted, since it carries only a test cluster's made-up orders.
  */
 final class Line implements AutoCloseable {
-    private static final int VERSION = 1;
+    private static final int VERSION = 2;
     private static final int GREETING_MILLIS = 10_000;
     private static final int GREETING_BYTES = 256;
     private static final int MAX_FRAME_BYTES = 1 << 30;
@@ -50,7 +52,7 @@ final class Line implements AutoCloseable {
     }
 
     /** Takes over the socket, and closes it unless the other end speaks this version and knows the secret. */
-    static Line greet(Socket socket, String secret, boolean directs) throws IOException {
+    static Line greet(Socket socket, String secret, boolean listens) throws IOException {
         try {
             Line line = new Line(socket);
             String mine = UUID.randomUUID().toString();
@@ -60,8 +62,8 @@ final class Line implements AutoCloseable {
                 throw new IOException("it runs another version");
             }
             String theirs = greeting.text();
-            line.send(new Encoder().blob(proof(secret, directs, theirs + mine)));
-            if (!MessageDigest.isEqual(line.receive(GREETING_BYTES).blob(), proof(secret, !directs, mine + theirs))) {
+            line.send(new Encoder().blob(proof(secret, listens, theirs + mine)));
+            if (!MessageDigest.isEqual(line.receive(GREETING_BYTES).blob(), proof(secret, !listens, mine + theirs))) {
                 throw new IOException("it does not know this cluster's secret");
             }
             return line;
@@ -80,18 +82,30 @@ final class Line implements AutoCloseable {
         return socket.getInetAddress().getHostAddress();
     }
 
-    synchronized Decoder ask(Command command, Consumer<Encoder> question) {
+    String ownHost() {
+        return socket.getLocalAddress().getHostAddress();
+    }
+
+    InputStream input() {
+        return in;
+    }
+
+    OutputStream output() {
+        return out;
+    }
+
+    synchronized Decoder ask(Member.Job job, Command command, Consumer<Encoder> question) {
         Encoder frame = new Encoder().code(command);
         question.accept(frame);
         try {
             send(frame);
             Decoder answer = receive(MAX_FRAME_BYTES);
             if (!answer.flag()) {
-                throw new CommandException("the generator on " + peer() + " failed: " + answer.text());
+                throw new CommandException("the " + job + " on " + peer() + " failed: " + answer.text());
             }
             return answer;
         } catch (IOException e) {
-            throw new CommandException("lost the generator on " + peer() + ": " + e, e);
+            throw new CommandException("lost the " + job + " on " + peer() + ": " + e, e);
         }
     }
 
@@ -103,7 +117,9 @@ final class Line implements AutoCloseable {
             command = question.code(COMMANDS);
             answer.clear().flag(true);
             try {
-                handler.answer(command, question, answer);
+                if (command != Command.LEAVE) {
+                    handler.answer(command, question, answer);
+                }
             } catch (RuntimeException e) {
                 answer.clear().flag(false).text(Objects.requireNonNullElse(e.getMessage(), e.toString()));
             }
@@ -140,11 +156,11 @@ final class Line implements AutoCloseable {
         return Decoder.of(frame);
     }
 
-    private static byte[] proof(String secret, boolean directs, String nonces) {
+    private static byte[] proof(String secret, boolean listens, String nonces) {
         try {
             Mac mac = Mac.getInstance("HmacSHA256");
             mac.init(new SecretKeySpec(secret.getBytes(StandardCharsets.UTF_8), mac.getAlgorithm()));
-            return mac.doFinal(("bench " + directs + nonces).getBytes(StandardCharsets.UTF_8));
+            return mac.doFinal(("bench " + listens + nonces).getBytes(StandardCharsets.UTF_8));
         } catch (GeneralSecurityException e) {
             throw new IllegalStateException(e);
         }

@@ -1,5 +1,6 @@
 package kestrel.bench.fleet;
 
+import java.util.Locale;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Collections;
@@ -12,13 +13,12 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
-import kestrel.checker.Recording;
 import kestrel.cluster.CommandException;
 import kestrel.protocol.Decoder;
 import kestrel.protocol.Encoder;
 import org.jspecify.annotations.Nullable;
 
-/** The director's end of one generator. A thread of its own keeps the generator's clock set and fetches its recordings. */
+/** The director's end of one generator or checker. A thread of its own keeps that machine's clock set, and notices its loss. */
 final class Member implements AutoCloseable {
     /** The clock is set by the quickest of this many round trips, which bounds its error best. */
     private static final int SAMPLES = 64;
@@ -27,54 +27,70 @@ final class Member implements AutoCloseable {
 
     private record Sample(long roundTripNanos, long offsetNanos) {}
 
+    enum Job {
+        GENERATOR,
+        CHECKER;
+
+        @Override
+        public String toString() {
+            return name().toLowerCase(Locale.ROOT);
+        }
+    }
+
+    final Job job;
     private final Line control;
-    private final Line record;
+    private final Line clock;
     private final ArrayDeque<Sample> samples = new ArrayDeque<>();
-    private final List<Spool> spools = new CopyOnWriteArrayList<>();
     private volatile @Nullable RuntimeException failure;
     private Sample best = new Sample(0, 0);
 
-    Member(Line control, Line record) {
+    Member(Job job, Line control, Line clock) {
+        this.job = job;
         this.control = control;
-        this.record = record;
+        this.clock = clock;
     }
 
     void start() {
         for (int i = 0; i < SAMPLES; i++) {
             setClock();
         }
-        Thread.ofPlatform().name("generator-" + control.peer()).daemon().start(this::fetch);
+        Thread.ofPlatform().name(job + "-" + control.peer()).daemon().start(this::keepClock);
     }
 
     Decoder ask(Command command, Consumer<Encoder> question) {
-        return control.ask(command, question);
+        try {
+            return control.ask(job, command, question);
+        } catch (CommandException e) {
+            throwIfLost();
+            throw e;
+        }
     }
 
-    /** Starts to fetch the next recording. The supplier waits for a chunk, and throws if the generator is lost. */
-    Supplier<byte[]> fetchRecording(AtomicLong roomBytes) {
-        Spool spool = new Spool(roomBytes);
-        spools.add(spool);
-        return spool;
+    void throwIfLost() {
+        RuntimeException cause = failure;
+        if (cause != null) {
+            throw cause;
+        }
     }
 
     void dismiss() {
         try {
             ask(Command.LEAVE, _ -> {});
         } catch (CommandException _) {
-            // It hangs up both lines as it leaves, and the fetching thread may notice before the answer is read.
+            // It hangs up both lines as it leaves, and the clock's thread may notice before the answer is read.
         }
     }
 
     @Override
     public void close() {
         control.close();
-        record.close();
+        clock.close();
     }
 
     private void setClock() {
         long sentNanos = System.nanoTime();
         long theirs =
-                record.ask(Command.CLOCK, out -> out.i64(best.offsetNanos)).i64();
+                clock.ask(job, Command.CLOCK, out -> out.i64(best.offsetNanos)).i64();
         long roundTripNanos = System.nanoTime() - sentNanos;
         samples.add(new Sample(roundTripNanos, sentNanos + roundTripNanos / 2 - theirs));
         if (samples.size() > SAMPLES) {
@@ -83,59 +99,15 @@ final class Member implements AutoCloseable {
         best = Collections.min(samples, Comparator.comparingLong(Sample::roundTripNanos));
     }
 
-    private void fetch() {
+    private void keepClock() {
         try {
             while (true) {
                 setClock();
-                boolean more = false;
-                for (int recording = 0; recording < spools.size(); recording++) {
-                    more |= spools.get(recording).fetch(recording);
-                }
-                if (!more) {
-                    LockSupport.parkNanos(POLL_NANOS);
-                }
+                LockSupport.parkNanos(POLL_NANOS);
             }
         } catch (RuntimeException e) {
             failure = e;
             close();
-        }
-    }
-
-    /** The chunks of one recording that the checker has yet to take. Once the shared room is full, they wait on the generator. */
-    private final class Spool implements Supplier<byte[]> {
-        private final Queue<byte[]> chunks = new ConcurrentLinkedQueue<>();
-        private final AtomicLong roomBytes;
-        private boolean ended;
-
-        Spool(AtomicLong roomBytes) {
-            this.roomBytes = roomBytes;
-        }
-
-        /** Returns whether more is likely to be waiting. */
-        boolean fetch(int recording) {
-            // The checker may be waiting for this recording in order to make room.
-            if (ended || (roomBytes.get() < 0 && !chunks.isEmpty())) {
-                return false;
-            }
-            Decoder answer = record.ask(Command.TAKE_CHUNK, out -> out.varint(recording));
-            byte[] chunk = Arrays.copyOfRange(answer.array(), answer.offset(), answer.offset() + answer.remaining());
-            ended = Recording.isLast(chunk);
-            roomBytes.addAndGet(-chunk.length);
-            chunks.add(chunk);
-            return chunk.length > Recording.CHUNK_BYTES / 2;
-        }
-
-        @Override
-        public byte[] get() {
-            while (chunks.isEmpty()) {
-                if (failure != null) {
-                    throw failure;
-                }
-                LockSupport.parkNanos(POLL_NANOS / 4);
-            }
-            byte[] chunk = chunks.remove();
-            roomBytes.addAndGet(chunk.length);
-            return chunk;
         }
     }
 }

@@ -1,12 +1,13 @@
 package kestrel.bench.load;
 
+import java.util.function.Supplier;
+import kestrel.checker.History;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import kestrel.bench.Summary;
-import kestrel.checker.ParallelChecker;
 import kestrel.client.Client;
 import kestrel.protocol.funds.OpenOrder;
 
@@ -17,10 +18,13 @@ public interface Generators extends AutoCloseable {
     /** Waits for a call made on a client that gets no reports. The client's own timeouts bound the wait. */
     <T> T call(Function<Client, CompletableFuture<T>> call);
 
-    /** Until this is called, events only move the origin. */
-    void recordInto(ParallelChecker checker);
+    /**
+     * Until this is called, events only move the origin. Each sending thread of this machine takes a history, in their order. Those
+     * of other machines have their own.
+     */
+    void recordInto(Supplier<History> ownHistories);
 
-    /** Returns once the checker has been given all that was recorded. */
+    /** After this the checker may be finished. */
     void endRecord();
 
     /** Cancels orders, untimed, and waits for the results. */

@@ -21,7 +21,6 @@ import kestrel.bench.api.ApiEndpoints;
 import kestrel.bench.workload.Traffic;
 import kestrel.bench.workload.Workload;
 import kestrel.checker.History;
-import kestrel.checker.ParallelChecker;
 import kestrel.client.Client;
 import kestrel.client.ClientOptions;
 import kestrel.client.Report;
@@ -97,11 +96,6 @@ public final class Load implements Generators {
     }
 
     @Override
-    public void recordInto(ParallelChecker checker) {
-        recordInto(checker::newHistory);
-    }
-
-    /** Takes a history for each thread, in their order. */
     public void recordInto(Supplier<History> histories) {
         forEach(sender -> sender.recordInto(new ClientRecorder(histories.get())));
     }

@@ -9,6 +9,7 @@ import kestrel.checker.Table;
 import kestrel.checker.Violations;
 import kestrel.checker.recording.Header;
 import kestrel.checker.recording.Sink;
+import org.agrona.collections.Long2LongCounterMap;
 import org.agrona.collections.Long2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
@@ -22,8 +23,18 @@ public final class AccountStage implements Sink {
      *
      * @param effects how many wait as objects, before further ones are packed
      * @param packedBytes past this the sweep goes on without waiting, and judges nothing that it has to guess about
+     * @param parcelTicks a power of two: the effects of so many ticks are packed together
      */
-    public record Room(int effects, long packedBytes) {
+    public record Room(int effects, long packedBytes, int parcelTicks) {
+        public Room(int effects, long packedBytes) {
+            this(effects, packedBytes, 64);
+        }
+
+        /** The same for ticks that are microseconds, of which each has few effects or none. */
+        public Room forMicroseconds() {
+            return new Room(effects, packedBytes, 1 << 14);
+        }
+
         /** For one of this many stages, which share a third of the heap. */
         public static Room share(int stages) {
             return new Room(1 << 19, Runtime.getRuntime().maxMemory() / 3 / stages);
@@ -44,7 +55,10 @@ public final class AccountStage implements Sink {
 
     private final Violations violations;
     private final Room room;
-    private final Backlog backlog = new Backlog();
+    private final Backlog backlog;
+    /** By asset. They are credited at the end, since nobody is told when they were earned. */
+    private final Long2LongCounterMap fees = new Long2LongCounterMap(0);
+
     private final Sink unpacked = this::add;
     private final OrderIds ids = new OrderIds();
     private final Pool<Effect> pool = new Pool<>(Effect::new);
@@ -64,6 +78,7 @@ public final class AccountStage implements Sink {
     public AccountStage(Violations violations, Room room) {
         this.violations = violations;
         this.room = room;
+        backlog = new Backlog(room.parcelTicks);
     }
 
     public static int indexOf(long account, int stages) {
@@ -74,15 +89,19 @@ public final class AccountStage implements Sink {
     public void accept(long[] words, int at) {
         switch (Header.kind(words[at])) {
             case Header.EFFECT -> {
-                if (effects >= room.effects && Backlog.isAhead(words[at + Header.TICK], now)) {
+                if (effects >= room.effects && backlog.isAhead(words[at + Header.TICK], now)) {
                     backlog.add(words, at);
                 } else {
                     add(words, at);
                 }
             }
             case Header.FUNDED -> {
-                balances.credit(words[at + Header.ACCOUNT], (int) words[at + 3], words[at + 4]);
-                balances.transferred.addAndGet(words[at + 3], words[at + 4]);
+                if (Header.firstCode(words[at]) == Header.FEES) {
+                    fees.addAndGet(words[at + 3], words[at + 4]);
+                } else {
+                    balances.credit(words[at + Header.ACCOUNT], (int) words[at + 3], words[at + 4]);
+                    balances.transferred.addAndGet(words[at + 3], words[at + 4]);
+                }
             }
             case Header.SHORT_OF_FUNDS -> toStart.add(new FundsRejection(words, at));
             case Header.ID_IN_USE -> toStart.add(new IdRejection(words, at));
@@ -112,6 +131,7 @@ public final class AccountStage implements Sink {
         while (effects > 0 || backlog.bytes() > 0 || !toStart.isEmpty() || !toJudge.isEmpty()) {
             sweepOneTick();
         }
+        fees.forEach((asset, units) -> balances.credit(FEE_ACCOUNT, (int) asset, units));
     }
 
     private void add(long[] words, int at) {

@@ -8,7 +8,6 @@ import org.agrona.collections.Long2ObjectHashMap;
 
 /** Effects that the sweep is far from, packed to about a quarter of their size, in one parcel for each span of ticks. */
 final class Backlog {
-    private static final int SPAN_TICKS = 64;
     private static final int MAX_EFFECT_BYTES = Effect.WORDS * Varints.MAX_BYTES;
 
     /** Each word is kept as its difference from the same word of the effect before. */
@@ -18,11 +17,16 @@ final class Backlog {
     }
 
     private final Long2ObjectHashMap<Parcel> parcels = new Long2ObjectHashMap<>();
+    private final int spanBits;
     private long bytes;
 
+    Backlog(int spanTicks) {
+        spanBits = Integer.numberOfTrailingZeros(spanTicks);
+    }
+
     /** Whether a sweep that stands at {@code now} has yet to take the parcel of this tick. */
-    static boolean isAhead(long tick, long now) {
-        return tick / SPAN_TICKS > now / SPAN_TICKS;
+    boolean isAhead(long tick, long now) {
+        return tick >> spanBits > now >> spanBits;
     }
 
     long bytes() {
@@ -30,7 +34,7 @@ final class Backlog {
     }
 
     void add(long[] words, int at) {
-        Parcel parcel = parcels.computeIfAbsent(words[at + Header.TICK] / SPAN_TICKS, (long _) -> new Parcel());
+        Parcel parcel = parcels.computeIfAbsent(words[at + Header.TICK] >> spanBits, (long _) -> new Parcel());
         if (parcel.packed.remaining() < MAX_EFFECT_BYTES) {
             int more = MAX_EFFECT_BYTES + parcel.packed.capacity() / 4;
             parcel.packed = ByteBuffer.allocate(parcel.packed.capacity() + more).put(parcel.packed.flip());
@@ -44,7 +48,7 @@ final class Backlog {
 
     /** Hands over, and forgets, the effects of the span that starts at this tick, if one does. */
     void take(long tick, Sink sink) {
-        Parcel parcel = tick % SPAN_TICKS == 0 ? parcels.remove(tick / SPAN_TICKS) : null;
+        Parcel parcel = Long.numberOfTrailingZeros(tick) >= spanBits ? parcels.remove(tick >> spanBits) : null;
         if (parcel == null) {
             return;
         }

@@ -22,6 +22,9 @@ public final class Header {
     public static final int SHORT_OF_FUNDS = 14;
     public static final int ID_IN_USE = 15;
 
+    /** Of {@link #FUNDED}: it is the fees that a pair has collected in the whole run. */
+    public static final int FEES = 1;
+
     /** Where a sent request's options start, if it has any or the time is known. */
     public static final int OPTIONS = 7;
 

@@ -25,9 +25,11 @@ import kestrel.checker.TimeInForce;
  * and every check gives the venue the benefit of that doubt. Reads and transfers always move the clock.
  */
 public final class Recorder implements History {
+    public static final int MAX_RECORD_WORDS = 160;
+
     private static final int STAGES_TO_SPARE_ONE = 5;
 
-    private final long[] words = new long[Packing.MAX_RECORD_WORDS];
+    private final long[] words = new long[MAX_RECORD_WORDS];
     private final Sink[] stages;
     private final AtomicLong clock;
     private final int recordsPerTick;

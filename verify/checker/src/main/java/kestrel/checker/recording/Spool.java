@@ -1,9 +1,12 @@
 package kestrel.checker.recording;
 
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.io.UncheckedIOException;
 import java.lang.foreign.Arena;
 import java.nio.ByteBuffer;
-import java.util.ArrayList;
-import java.util.List;
+import java.util.ArrayDeque;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongConsumer;
 
@@ -12,15 +15,14 @@ import java.util.function.LongConsumer;
  * since growing that holds up the senders. One thread owns an instance.
  */
 public final class Spool implements Sink, AutoCloseable {
-    private static final int CHUNK_BYTES = 1 << 20;
-    private static final long IS_CUT = 1;
+    private static final int BLOCK_BYTES = 1 << 20;
 
     private final Arena arena = Arena.ofConfined();
-    private final List<ByteBuffer> chunks = new ArrayList<>();
-    private final Packing packing = new Packing();
+    private final ArrayDeque<ByteBuffer> blocks = new ArrayDeque<>();
+    private final Packer packer = new Packer(new byte[BLOCK_BYTES]);
+    private final OutputStream writer = new BlockWriter();
     private final AtomicLong roomBytes;
-    private ByteBuffer open = ByteBuffer.allocate(0);
-    private long lastTick;
+    private long chunks;
 
     /** The room is shared with the other stages. */
     public Spool(AtomicLong roomBytes) {
@@ -29,29 +31,28 @@ public final class Spool implements Sink, AutoCloseable {
 
     @Override
     public void accept(long[] words, int at) {
-        start(words[at + Header.TICK], 0);
-        packing.pack(words, at, open);
+        packer.accept(words, at);
     }
 
     public void cutAt(long tick) {
-        start(tick, IS_CUT);
+        try {
+            packer.send(tick, writer);
+            chunks++;
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 
-    /** Hands over everything, in the order in which it came. */
+    /** Hands over everything up to the last cut, in the order in which it came. */
     public void play(Sink records, LongConsumer cuts) {
-        Packing unpacking = new Packing();
-        long[] words = new long[Packing.MAX_RECORD_WORDS];
-        for (ByteBuffer chunk : chunks) {
-            for (chunk.flip(); chunk.hasRemaining(); ) {
-                long first = Varints.getSigned(chunk);
-                words[Header.TICK] += first >> 1;
-                if ((first & IS_CUT) != 0) {
-                    cuts.accept(words[Header.TICK]);
-                } else {
-                    unpacking.unpack(chunk, words);
-                    records.accept(words, 0);
-                }
+        blocks.forEach(ByteBuffer::flip);
+        Unpacker unpacker = new Unpacker(new BlockReader());
+        try {
+            for (; chunks > 0; chunks--) {
+                cuts.accept(unpacker.playChunk(records));
             }
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
         }
     }
 
@@ -60,15 +61,52 @@ public final class Spool implements Sink, AutoCloseable {
         arena.close();
     }
 
-    private void start(long tick, long kind) {
-        if (open.remaining() < Packing.MAX_RECORD_BYTES) {
-            if (roomBytes.addAndGet(-CHUNK_BYTES) < 0) {
-                throw new IllegalStateException("the record is too long to be checked later; shorten the run");
-            }
-            open = arena.allocate(CHUNK_BYTES).asByteBuffer();
-            chunks.add(open);
+    private final class BlockWriter extends OutputStream {
+        @Override
+        public void write(int oneByte) {
+            withRoom().put((byte) oneByte);
         }
-        Varints.putSigned(open, (tick - lastTick) << 1 | kind);
-        lastTick = tick;
+
+        @Override
+        public void write(byte[] bytes, int from, int length) {
+            for (int done = 0; done < length; ) {
+                ByteBuffer block = withRoom();
+                int part = Math.min(length - done, block.remaining());
+                block.put(bytes, from + done, part);
+                done += part;
+            }
+        }
+
+        private ByteBuffer withRoom() {
+            if (blocks.isEmpty() || !blocks.getLast().hasRemaining()) {
+                if (roomBytes.addAndGet(-BLOCK_BYTES) < 0) {
+                    throw new IllegalStateException("the record is too long to be checked later; shorten the run");
+                }
+                blocks.add(arena.allocate(BLOCK_BYTES).asByteBuffer());
+            }
+            return blocks.getLast();
+        }
+    }
+
+    private final class BlockReader extends InputStream {
+        @Override
+        public int read() {
+            return Byte.toUnsignedInt(unread().get());
+        }
+
+        @Override
+        public int read(byte[] bytes, int from, int length) {
+            ByteBuffer block = unread();
+            int part = Math.min(length, block.remaining());
+            block.get(bytes, from, part);
+            return part;
+        }
+
+        private ByteBuffer unread() {
+            if (!blocks.getFirst().hasRemaining()) {
+                blocks.removeFirst();
+            }
+            return blocks.getFirst();
+        }
     }
 }

@@ -1,5 +1,11 @@
-package kestrel.checker;
+package kestrel.checker.spread;
 
+import kestrel.checker.Checker;
+import kestrel.checker.History;
+import kestrel.checker.Outcome;
+import kestrel.checker.Pair;
+import kestrel.checker.PipedChecker;
+import kestrel.checker.Verdict;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -15,8 +21,11 @@ class RecordingTest {
     private static final List<Pair> PAIRS = IntStream.range(0, 7)
             .mapToObj(id -> new Pair(id, 1, 0, 1, 1, 0, 0, 0))
             .toList();
-    private static final long MEMORY_BYTES = 2 * Recording.CHUNK_BYTES;
-    private static final int CANCELS_PER_CHUNK = 20_000;
+    /** With enough stages for the first pair to have one to itself. */
+    private static final Division DIVISION = new Division(1, 2, 5, 2);
+
+    private static final long MEMORY_BYTES = 8L * DIVISION.pairStages() * ChunkQueue.CHUNK_BYTES;
+    private static final int CANCELS_PER_CHUNK = 5_000;
 
     private final AtomicLong micros = new AtomicLong();
     private final long[] pairSeqs = new long[PAIRS.size()];
@@ -24,9 +33,9 @@ class RecordingTest {
 
     @Test
     void aRecordFarLargerThanItsMemoryIsCheckedWhole(@TempDir Path folder) {
-        try (Recording recording = new Recording(0, micros::incrementAndGet, MEMORY_BYTES, folder)) {
+        try (Recording recording = new Recording(0, DIVISION, micros::incrementAndGet, MEMORY_BYTES, folder)) {
             long spilled = 0;
-            for (int i = 0; i < 20; i++) {
+            for (int i = 0; i < 200; i++) {
                 recordCancels(recording, CANCELS_PER_CHUNK);
                 while (recording.spill()) {
                     spilled++;
@@ -34,7 +43,7 @@ class RecordingTest {
             }
 
             Verdict verdict = check(recording);
-            assertThat(spilled * Recording.CHUNK_BYTES).isGreaterThan(3 * MEMORY_BYTES);
+            assertThat(spilled * ChunkQueue.CHUNK_BYTES).isGreaterThan(2 * MEMORY_BYTES);
             assertThat(verdict.examples()).isEmpty();
             assertThat(verdict.requests()).isEqualTo(lastId);
         }
@@ -43,7 +52,7 @@ class RecordingTest {
 
     @Test
     void aWrongAnswerThatWentThroughTheFileIsCaught(@TempDir Path folder) {
-        try (Recording recording = new Recording(0, micros::incrementAndGet, MEMORY_BYTES, folder)) {
+        try (Recording recording = new Recording(0, DIVISION, micros::incrementAndGet, MEMORY_BYTES, folder)) {
             recording.history().sentCancel(2, 1, 0, 9);
             recording.history().accepted(2, 1, 0, 0, 0);
             recording.history().done(2, 1, 0, ++pairSeqs[0], Outcome.APPLIED);
@@ -58,7 +67,7 @@ class RecordingTest {
     @Test
     void aFolderThatCannotBeWrittenIsNamed(@TempDir Path parent) {
         Path folder = parent.resolve("missing");
-        try (Recording recording = new Recording(0, micros::incrementAndGet, MEMORY_BYTES, folder)) {
+        try (Recording recording = new Recording(0, DIVISION, micros::incrementAndGet, MEMORY_BYTES, folder)) {
             assertThatThrownBy(() -> {
                         while (!recording.spill()) {
                             recordCancels(recording, 100);
@@ -79,11 +88,9 @@ class RecordingTest {
         }
     }
 
-    /** With enough threads for the first pair to have one to itself. */
     private static Verdict check(Recording recording) {
         recording.end();
-        try (ParallelChecker checker = new ParallelChecker(PAIRS, 10)) {
-            checker.newMerger().merge(List.of(() -> Throughput.nextChunk(recording)));
+        try (Checker checker = new PipedChecker(PAIRS, DIVISION, List.of(recording))) {
             return checker.finish().historyVerdict();
         }
     }

@@ -1,4 +1,4 @@
-package kestrel.checker;
+package kestrel.checker.spread;
 
 import static java.nio.file.StandardOpenOption.DELETE_ON_CLOSE;
 import static java.nio.file.StandardOpenOption.READ;
@@ -18,38 +18,45 @@ import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The sealed chunks of a {@link Recording}, oldest first. A backlog moves to a temporary file, so a checker that is slower than the
- * traffic only ends later. The recording thread never waits for that file. A chunk's bytes end at its position.
+ * The sealed chunks of one stream of a {@link Recording}, oldest first. A backlog moves to a temporary file, so a checker that is
+ * slower than the traffic only ends later. The file's places are reused, so it is as large as the largest backlog. The recording
+ * thread never waits for it. A chunk's bytes end at its position.
  */
 final class ChunkQueue implements AutoCloseable {
+    static final int CHUNK_BYTES = 1 << 17;
+
+    private record Stored(long position, int length) {}
+
     private final Path folder;
     private final long keptChunks;
     private final long maxChunks;
     private final Queue<ByteBuffer> inMemory = new ConcurrentLinkedQueue<>();
     private final AtomicInteger inMemoryCount = new AtomicInteger();
     /** Chunks are reused, since allocating large arrays stalled every sender for a tenth of a second. */
-    private final Queue<ByteBuffer> free = new ConcurrentLinkedQueue<>();
+    private final Queue<byte[]> free = new ConcurrentLinkedQueue<>();
 
     // Guarded by this object. All that is in the file is older than all that is in memory.
-    private final ArrayDeque<Integer> lengthsInFile = new ArrayDeque<>();
+    private final ArrayDeque<Stored> inFile = new ArrayDeque<>();
+    private final ArrayDeque<Long> freePositions = new ArrayDeque<>();
     private @Nullable FileChannel file;
-    private long readPosition;
-    private long writePosition;
+    private long fileBytes;
+    private boolean closed;
 
-    /** @param maxChunks in memory. {@link #spill} leaves a sixteenth of that */
-    ChunkQueue(Path folder, long maxChunks) {
+    /** @param maxBytes in memory. {@link #spill} leaves a sixteenth of that */
+    ChunkQueue(Path folder, long maxBytes) {
         this.folder = folder;
-        this.maxChunks = maxChunks;
+        maxChunks = maxBytes / CHUNK_BYTES;
         keptChunks = maxChunks / 16;
     }
 
-    ByteBuffer emptyChunk() {
-        ByteBuffer chunk = free.poll();
-        return chunk == null ? ByteBuffer.allocate(Recording.CHUNK_BYTES) : chunk.clear();
+    byte[] emptyChunk() {
+        byte[] chunk = free.poll();
+        return chunk == null ? new byte[CHUNK_BYTES] : chunk;
     }
 
+    @SuppressWarnings("ByteBufferBackingArray") // every chunk has an array of its own
     void recycle(ByteBuffer chunk) {
-        free.add(chunk);
+        free.add(chunk.array());
     }
 
     void add(ByteBuffer chunk) {
@@ -61,47 +68,47 @@ final class ChunkQueue implements AutoCloseable {
     }
 
     synchronized @Nullable ByteBuffer poll() {
-        if (file == null || lengthsInFile.isEmpty()) {
+        if (file == null || inFile.isEmpty()) {
             return pollMemory();
         }
-        ByteBuffer chunk = emptyChunk().limit(lengthsInFile.remove());
+        Stored stored = inFile.remove();
+        ByteBuffer chunk = ByteBuffer.wrap(emptyChunk()).limit(stored.length);
         try {
             while (chunk.hasRemaining()) {
-                if (file.read(chunk, readPosition + chunk.position()) < 0) {
+                if (file.read(chunk, stored.position + chunk.position()) < 0) {
                     throw new EOFException();
                 }
-            }
-            readPosition += chunk.position();
-            if (lengthsInFile.isEmpty()) {
-                file.truncate(0);
-                readPosition = 0;
-                writePosition = 0;
             }
         } catch (IOException e) {
             throw new UncheckedIOException("cannot read the record back from " + folder + ": " + e, e);
         }
+        freePositions.add(stored.position);
         return chunk;
     }
 
     /** Moves one chunk to the file if too many wait, and returns whether it did. It blocks. */
     synchronized boolean spill() {
-        ByteBuffer chunk = inMemoryCount.get() > keptChunks ? inMemory.peek() : null;
+        ByteBuffer chunk = !closed && inMemoryCount.get() > keptChunks ? inMemory.peek() : null;
         if (chunk == null) {
             return false;
         }
+        if (freePositions.isEmpty()) {
+            freePositions.add(fileBytes);
+            fileBytes += CHUNK_BYTES;
+        }
+        long position = freePositions.remove();
         try {
             if (file == null) {
                 file = FileChannel.open(
                         Files.createTempFile(folder, "kestrel-record-", ""), READ, WRITE, DELETE_ON_CLOSE);
             }
             for (ByteBuffer bytes = chunk.slice(0, chunk.position()); bytes.hasRemaining(); ) {
-                file.write(bytes, writePosition + bytes.position());
+                file.write(bytes, position + bytes.position());
             }
         } catch (IOException e) {
             throw new UncheckedIOException("cannot keep the record in " + folder + ": " + e, e);
         }
-        writePosition += chunk.position();
-        lengthsInFile.add(chunk.position());
+        inFile.add(new Stored(position, chunk.position()));
         pollMemory();
         recycle(chunk);
         return true;
@@ -109,6 +116,7 @@ final class ChunkQueue implements AutoCloseable {
 
     @Override
     public synchronized void close() {
+        closed = true;
         try {
             if (file != null) {
                 file.close();

@@ -102,6 +102,7 @@ public final class CheckerShare implements Share {
             recordings[from] = new Unpacker(inlets.open(Route.records(from, index)));
         }
         PairStage stage = new PairStage(pairs, violations, effects, Work.PIECE);
+        stage.useMicroseconds();
         long cut = 0;
         for (long horizon = 0; horizon != Packer.ENDED; ) {
             do {

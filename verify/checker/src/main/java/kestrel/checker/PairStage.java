@@ -269,6 +269,11 @@ final class PairStage implements Sink {
         }
     }
 
+    /** Call it first, if the ticks are microseconds. */
+    void useMicroseconds() {
+        workspace.spanBits = 10;
+    }
+
     void allowOldRules() {
         workspace.mayHaveOldRules = true;
     }

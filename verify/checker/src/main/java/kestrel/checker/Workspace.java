@@ -22,13 +22,18 @@ final class Workspace {
     /** See {@link DirectChecker#allowOldRules}. */
     boolean mayHaveOldRules;
 
+    /** Holds are counted by spans of two to this power ticks. Longer spans cost less, and only make the sweep later. */
+    int spanBits;
+
     private final Violations violations;
     private final Sink[] accountStages;
     private final long[] words = new long[Effect.WORDS];
-    private final Long2LongCounterMap holdsByTick = new Long2LongCounterMap(0);
+    /** By span of ticks. */
+    private final Long2LongCounterMap holds = new Long2LongCounterMap(0);
+
     // Only to name a violation that is already established, so forgetting does no harm.
     private final long[] turnedDown = new long[RECENT_TURN_DOWNS];
-    private long horizon;
+    private long horizonSpan;
     private long now;
 
     Workspace(Violations violations, Sink[] accountStages, int piece) {
@@ -47,19 +52,19 @@ final class Workspace {
 
     /** Says that an effect or a question from this tick is still to come. */
     void hold(long tick) {
-        holdsByTick.incrementAndGet(tick);
+        holds.incrementAndGet(tick >> spanBits);
     }
 
     void release(long tick) {
-        holdsByTick.decrementAndGet(tick);
+        holds.decrementAndGet(tick >> spanBits);
     }
 
     /** The tick below which all has been sent to the account stages, given that no record below {@code cut} is to come. */
     long horizon(long cut) {
-        while (horizon < cut && holdsByTick.get(horizon) == 0) {
-            horizon++;
+        while (horizonSpan < cut >> spanBits && holds.get(horizonSpan) == 0) {
+            horizonSpan++;
         }
-        return horizon;
+        return horizonSpan << spanBits;
     }
 
     void emit(Effect effect) {

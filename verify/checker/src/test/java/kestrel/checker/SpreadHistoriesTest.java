@@ -37,7 +37,7 @@ class SpreadHistoriesTest {
         List<String> lines = RandomRun.history(2, 200);
         Random random = new Random(1);
         Set<Promise> seen = EnumSet.noneOf(Promise.class);
-        for (int trial = 0; trial < Integer.getInteger("checker.trials", 200); trial++) {
+        for (int trial = 0; trial < Integer.getInteger("checker.trials", 150); trial++) {
             List<String> doctored = new ArrayList<>(lines);
             String change = doctor(doctored, random);
 

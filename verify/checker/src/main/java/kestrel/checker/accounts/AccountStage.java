@@ -23,9 +23,9 @@ public final class AccountStage implements Sink {
      *
      * @param effects how many wait as objects, before further ones are packed
      * @param packedBytes past this the sweep goes on without waiting, and judges nothing that it has to guess about
-     * @param parcelTicks a power of two: the effects of so many ticks are packed together
+     * @param spanTicks a power of two: effects that are far off are kept together for so many ticks
      */
-    public record Room(int effects, long packedBytes, int parcelTicks) {
+    public record Room(int effects, long packedBytes, int spanTicks) {
         public Room(int effects, long packedBytes) {
             this(effects, packedBytes, 64);
         }
@@ -43,12 +43,6 @@ public final class AccountStage implements Sink {
 
     public static final long FEE_ACCOUNT = 0;
 
-    // The order within a tick is the one most favourable to the venue.
-    private static final int POSSIBLE = 0;
-    private static final int CERTAIN = 1;
-    private static final int TOLD = 2;
-    private static final int PHASES = 3;
-
     public final Balances balances = new Balances();
     public long reads;
     public long inconclusive;
@@ -62,7 +56,7 @@ public final class AccountStage implements Sink {
     private final Sink unpacked = this::add;
     private final OrderIds ids = new OrderIds();
     private final Pool<Effect> pool = new Pool<>(Effect::new);
-    private final Long2ObjectHashMap<Effect> timeline = new Long2ObjectHashMap<>();
+    private final Schedule schedule;
     /** A member of the ring of each account's effects that are possible but not certain. */
     private final Long2ObjectHashMap<Effect> uncertain = new Long2ObjectHashMap<>(1024, 0.4f);
 
@@ -78,7 +72,8 @@ public final class AccountStage implements Sink {
     public AccountStage(Violations violations, Room room) {
         this.violations = violations;
         this.room = room;
-        backlog = new Backlog(room.parcelTicks);
+        backlog = new Backlog(room.spanTicks);
+        schedule = new Schedule(room.spanTicks);
     }
 
     public static int indexOf(long account, int stages) {
@@ -139,27 +134,24 @@ public final class AccountStage implements Sink {
         effect.possibleTick = Math.max(effect.possibleTick, now);
         effect.certainTick = Math.max(effect.certainTick, effect.possibleTick);
         effect.toldTick = Math.max(effect.toldTick, effect.certainTick);
-        schedule(effect, effect.possibleTick, POSSIBLE);
+        schedule.add(effect, Schedule.POSSIBLE);
         effects++;
     }
 
-    private void schedule(Effect effect, long tick, int phase) {
-        effect.nextInTick = timeline.put(tick * PHASES + phase, effect);
-    }
-
     private void sweepOneTick() {
+        schedule.turnTo(now);
         backlog.take(now, unpacked);
         while (!toStart.isEmpty() && toStart.element().startTick <= now) {
             start(toStart.remove());
         }
-        for (int phase = 0; phase < PHASES; phase++) {
-            Effect effect = timeline.remove(now * PHASES + phase);
+        for (int phase = 0; phase < Schedule.PHASES; phase++) {
+            Effect effect = schedule.take(now, phase);
             while (effect != null) {
                 Effect next = effect.nextInTick;
                 switch (phase) {
-                    case POSSIBLE -> becomePossible(effect);
-                    case CERTAIN -> becomeCertain(effect);
-                    case TOLD -> {
+                    case Schedule.POSSIBLE -> becomePossible(effect);
+                    case Schedule.CERTAIN -> becomeCertain(effect);
+                    case Schedule.TOLD -> {
                         ids.told(effect);
                         forget(effect);
                     }
@@ -193,7 +185,7 @@ public final class AccountStage implements Sink {
         if (doubts != null) {
             doubts.becomePossible(effect);
         }
-        schedule(effect, effect.certainTick, CERTAIN);
+        schedule.add(effect, Schedule.CERTAIN);
     }
 
     private void becomeCertain(Effect effect) {
@@ -224,7 +216,7 @@ public final class AccountStage implements Sink {
             dropIfIdle(effect.account, doubts);
         }
         if (OrderIds.endsAnOrder(effect)) {
-            schedule(effect, effect.toldTick, TOLD);
+            schedule.add(effect, Schedule.TOLD);
         } else {
             forget(effect);
         }

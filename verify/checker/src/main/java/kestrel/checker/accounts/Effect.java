@@ -47,6 +47,7 @@ public final class Effect {
     int payingRow;
     int receivingRow;
     long debitsWhenPossible;
+    int awaitedPhase;
 
     @Nullable
     Effect nextInTick;

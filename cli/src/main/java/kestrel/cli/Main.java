@@ -1,6 +1,5 @@
 package kestrel.cli;
 
-import kestrel.cli.trial.CheckAnswersCommand;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -46,6 +45,7 @@ import kestrel.cli.read.TradesCommand;
 import kestrel.cli.send.SendCommand;
 import kestrel.cli.trial.BenchCommand;
 import kestrel.cli.trial.ChaosCommand;
+import kestrel.cli.trial.CheckAnswersCommand;
 import kestrel.cli.trial.DemoCommand;
 import kestrel.cli.trial.GenerateCommand;
 import kestrel.cli.trial.SimCommand;
@@ -126,7 +126,7 @@ public final class Main {
                 BackupCommands.Force.class,
                 BenchCommand.class,
                 GenerateCommand.class,
- CheckAnswersCommand.class,
+                CheckAnswersCommand.class,
                 ChaosCommand.class,
                 SimCommand.class);
     }

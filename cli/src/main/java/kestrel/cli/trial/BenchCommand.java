@@ -13,7 +13,6 @@ import kestrel.bench.fleet.Fleet;
 import kestrel.cli.options.Arguments;
 import kestrel.cli.options.RunOptions;
 import kestrel.cli.warm.SenderWarmUp;
-import kestrel.cluster.Cluster;
 import kestrel.cluster.ClusterFolder;
 import kestrel.cluster.CommandException;
 import kestrel.cluster.Layout;
@@ -124,7 +123,8 @@ public final class BenchCommand implements Runnable {
                 throw new CommandException(
                         "--generators, from 1 to " + MAX_GENERATORS + ", goes with --listen and --dir");
             }
-            settings.fleet = new Fleet.Plan(Arguments.address("--listen", listen), generators, checkers, settings.checkerThreads);
+            settings.fleet = new Fleet.Plan(
+                    Arguments.address("--listen", listen), generators, checkers, settings.checkerThreads);
         }
         if (checkers != 0 && (checkers < 0 || checkers > MAX_CHECKERS || generators == 0)) {
             throw new CommandException("--checkers, from 1 to " + MAX_CHECKERS + ", goes with --generators");

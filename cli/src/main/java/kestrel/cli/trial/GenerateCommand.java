@@ -1,10 +1,8 @@
 package kestrel.cli.trial;
 
-import kestrel.bench.Target;
 import kestrel.bench.fleet.Generator;
 import kestrel.cli.options.Arguments;
 import kestrel.cli.options.DirOption;
-import kestrel.cluster.Cluster;
 import kestrel.platform.Address;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;

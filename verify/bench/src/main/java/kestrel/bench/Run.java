@@ -1,6 +1,5 @@
 package kestrel.bench;
 
-import kestrel.checker.Checker;
 import java.lang.management.GarbageCollectorMXBean;
 import java.lang.management.ManagementFactory;
 import java.time.Duration;
@@ -23,6 +22,7 @@ import kestrel.bench.load.Origin;
 import kestrel.bench.load.SampledRequests.Journey;
 import kestrel.bench.workload.Population;
 import kestrel.bench.workload.TrafficPlan;
+import kestrel.checker.Checker;
 import kestrel.checker.FinalState;
 import kestrel.checker.ParallelChecker;
 import kestrel.checker.Verdict;
@@ -378,7 +378,9 @@ public final class Run implements AutoCloseable {
                     load.refusals(),
                     gapSinceReportNanos / 1_000_000,
                     summary.violations + checker.violationCount(),
- load instanceof Fleet fleet ? String.format(Locale.ROOT, ", checked up to %.1f s ago", fleet.checkLagNanos() / 1e9) : ""));
+                    load instanceof Fleet fleet
+                            ? String.format(Locale.ROOT, ", checked up to %.1f s ago", fleet.checkLagNanos() / 1e9)
+                            : ""));
             gapSinceReportNanos = 0;
             reportedNanos = nowNanos;
             reportedResults = results;

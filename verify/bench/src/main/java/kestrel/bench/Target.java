@@ -1,7 +1,5 @@
 package kestrel.bench;
 
-import kestrel.cluster.SitesView;
-import kestrel.cluster.Progress;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -27,6 +25,8 @@ import kestrel.cluster.CommandException;
 import kestrel.cluster.Credential;
 import kestrel.cluster.LocalProcesses;
 import kestrel.cluster.ProcessState;
+import kestrel.cluster.Progress;
+import kestrel.cluster.SitesView;
 import kestrel.pipeline.health.ProcessStatus;
 import kestrel.pipeline.spec.ProcessSpec;
 import kestrel.pipeline.spec.Role;

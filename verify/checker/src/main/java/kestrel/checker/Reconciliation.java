@@ -30,11 +30,21 @@ final class Reconciliation implements FinalState {
 
     /** The stages must have finished. */
     Reconciliation(Violations violations, List<PairStage> pairStages, List<AccountStage> accountStages) {
-        this(violations, pairStages, IntStream.range(0, accountStages.size()).boxed().collect(Collectors.toMap(index -> index, accountStages::get)), accountStages.size());
+        this(
+                violations,
+                pairStages,
+                IntStream.range(0, accountStages.size())
+                        .boxed()
+                        .collect(Collectors.toMap(index -> index, accountStages::get)),
+                accountStages.size());
     }
 
     /** For some of the stages. It may be given only the rows of their pairs and accounts. */
-    Reconciliation(Violations violations, List<PairStage> pairStages, Map<Integer, AccountStage> accountStages, int accountStageCount) {
+    Reconciliation(
+            Violations violations,
+            List<PairStage> pairStages,
+            Map<Integer, AccountStage> accountStages,
+            int accountStageCount) {
         this.violations = violations;
         this.accountStages.putAll(accountStages);
         this.accountStageCount = accountStageCount;
@@ -153,7 +163,9 @@ final class Reconciliation implements FinalState {
                         .mapToLong(desk -> desk.lineage.trades.count())
                         .sum(),
                 accountStages.values().stream().mapToLong(stage -> stage.reads).sum(),
-                accountStages.values().stream().mapToLong(stage -> stage.inconclusive).sum());
+                accountStages.values().stream()
+                        .mapToLong(stage -> stage.inconclusive)
+                        .sum());
         return new Tally(own, surplus, ValueLimits.join(valueLimits));
     }
 

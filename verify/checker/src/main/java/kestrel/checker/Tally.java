@@ -92,7 +92,8 @@ public final class Tally {
             List<Violation> examples = new ArrayList<>();
             for (int left = in.readInt(); left > 0; left--) {
                 examples.add(new Violation(
-                        Promise.valueOf(in.readUTF()), new String(in.readNBytes(in.readInt()), StandardCharsets.UTF_8)));
+                        Promise.valueOf(in.readUTF()),
+                        new String(in.readNBytes(in.readInt()), StandardCharsets.UTF_8)));
             }
             Verdict own = new Verdict(counts, examples, in.readLong(), in.readLong(), in.readLong(), in.readLong());
             Map<Long, Long> surplus = new HashMap<>();

@@ -126,7 +126,13 @@ final class ValueLimits {
                 maker.limits.add(new Limit(in.readLong(), in.readLong(), in.readLong(), in.readLong()));
             }
             for (int left = in.readInt(); left > 0; left--) {
-                maker.fills.add(new Fill((int) in.readLong(), in.readLong(), in.readLong(), in.readLong(), in.readLong(), in.readBoolean()));
+                maker.fills.add(new Fill(
+                        (int) in.readLong(),
+                        in.readLong(),
+                        in.readLong(),
+                        in.readLong(),
+                        in.readLong(),
+                        in.readBoolean()));
             }
             for (int left = in.readInt(); left > 0; left--) {
                 maker.tripTicks.add(in.readLong());

@@ -25,7 +25,10 @@ public final class Violations {
     synchronized void addAll(Verdict other) {
         other.examples().forEach(example -> add(example.promise(), example.message()));
         other.counts().forEach((promise, all) -> {
-            long unnamed = all - other.examples().stream().filter(example -> example.promise() == promise).count();
+            long unnamed = all
+                    - other.examples().stream()
+                            .filter(example -> example.promise() == promise)
+                            .count();
             count += unnamed;
             counts.merge(promise, unnamed, Long::sum);
         });

@@ -1,12 +1,13 @@
 package kestrel.checker;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import java.util.stream.Stream;
-import kestrel.checker.spread.Division;
+
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import kestrel.checker.spread.Division;
 
 /**
  * Plays a history written as text, one call a line, so that tests can doctor it. Words follow the order of the call's

@@ -1,16 +1,16 @@
 package kestrel.checker;
 
-import java.nio.file.Path;
-import kestrel.checker.spread.Recording;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Random;
 import java.util.Set;
 import kestrel.checker.spread.Division;
+import kestrel.checker.spread.Recording;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -72,7 +72,8 @@ class SpreadHistoriesTest {
                 answer r 1 1 100 100 0
                 """.lines().toList();
 
-        assertThat(Script.check(lines, new PipedChecker(Script.PAIRS, division, List.of(stopped))).counts())
+        assertThat(Script.check(lines, new PipedChecker(Script.PAIRS, division, List.of(stopped)))
+                        .counts())
                 .containsOnlyKeys(Promise.BALANCE_READ);
     }
 

@@ -81,7 +81,6 @@ class TermsPromisesTest {
     }
 
     private static List<Violation> check(String history) {
-        return Script.check(history, List.of(PAIR))
-                .examples();
+        return Script.check(history, List.of(PAIR)).examples();
     }
 }

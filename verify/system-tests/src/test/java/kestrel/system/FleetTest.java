@@ -1,7 +1,5 @@
 package kestrel.system;
 
-import java.util.stream.IntStream;
-import kestrel.bench.fleet.CheckerHost;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -12,12 +10,13 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.Stream;
+import java.util.stream.IntStream;
 import kestrel.bench.Bench;
 import kestrel.bench.Run;
 import kestrel.bench.Settings;
 import kestrel.bench.Summary;
 import kestrel.bench.Target;
+import kestrel.bench.fleet.CheckerHost;
 import kestrel.bench.fleet.Fleet;
 import kestrel.bench.fleet.Generator;
 import kestrel.bench.workload.Workload;
@@ -80,7 +79,11 @@ class FleetTest {
                         .isZero();
                 Summary gifted = run.finish();
                 assertThat(gifted.violations).isGreaterThanOrEqualTo(2);
-                assertThat(JsonMapper.shared().readTree(gifted.json()).get("checked_requests").asLong()).isGreaterThan(gifted.sent);
+                assertThat(JsonMapper.shared()
+                                .readTree(gifted.json())
+                                .get("checked_requests")
+                                .asLong())
+                        .isGreaterThan(gifted.sent);
             }
             members.forEach(CompletableFuture::join);
         }

@@ -85,7 +85,8 @@ public final class CheckerHost implements AutoCloseable {
         switch (command) {
             case OFFER_TO_CHECK ->
                 answer.text(address().toString()).varint(Runtime.getRuntime().availableProcessors());
-            case CHECK -> start(Listing.read(Decoder.of(question.blob())), CheckPlan.read(question, director), question.count());
+            case CHECK ->
+                start(Listing.read(Decoder.of(question.blob())), CheckPlan.read(question, director), question.count());
             case CHECK_STATUS -> {
                 Share.Status status = Objects.requireNonNull(share).status();
                 answer.i64(status.tick()).i64(status.violations());

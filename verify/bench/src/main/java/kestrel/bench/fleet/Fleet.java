@@ -1,7 +1,5 @@
 package kestrel.bench.fleet;
 
-import kestrel.checker.Checker;
-import kestrel.checker.History;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
@@ -15,7 +13,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -29,6 +26,8 @@ import kestrel.bench.load.Load;
 import kestrel.bench.load.LoadPlan;
 import kestrel.bench.load.Origin;
 import kestrel.bench.load.SampledRequests.Journey;
+import kestrel.checker.Checker;
+import kestrel.checker.History;
 import kestrel.client.Client;
 import kestrel.client.ClientOptions;
 import kestrel.cluster.CommandException;
@@ -77,7 +76,8 @@ public final class Fleet implements Generators {
         generators = withJob(members, Member.Job.GENERATOR);
         try {
             members.forEach(Member::start);
-            check = new FleetCheck(fleet, generators, withJob(members, Member.Job.CHECKER), plan.threads(), target.listing(), secret);
+            check = new FleetCheck(
+                    fleet, generators, withJob(members, Member.Job.CHECKER), plan.threads(), target.listing(), secret);
         } catch (RuntimeException e) {
             members.forEach(Member::close);
             throw e;
@@ -235,14 +235,18 @@ public final class Fleet implements Generators {
 
     /** Each member makes two lines under one name: first for commands, then for its clock. */
     private static List<Member> gather(Plan fleet, String secret) {
-        String wanted = fleet.generators() + " generators" + (fleet.checkers() == 0 ? "" : " and " + fleet.checkers() + " checkers");
+        String wanted = fleet.generators() + " generators"
+                + (fleet.checkers() == 0 ? "" : " and " + fleet.checkers() + " checkers");
         Progress.say("waiting for " + wanted + " at " + fleet.address());
         int count = fleet.generators() + fleet.checkers();
         List<Member> members = new ArrayList<>();
         Map<String, Line> halfJoined = new HashMap<>();
         long deadline = System.nanoTime() + GATHERING.toNanos();
         try (ServerSocket server = new ServerSocket()) {
-            server.bind(new InetSocketAddress(fleet.address().host(), fleet.address().port()), 2 * count);
+            server.bind(
+                    new InetSocketAddress(
+                            fleet.address().host(), fleet.address().port()),
+                    2 * count);
             while (members.size() < count) {
                 server.setSoTimeout((int) Math.max(1, TimeUnit.NANOSECONDS.toMillis(deadline - System.nanoTime())));
                 admit(server.accept(), secret, halfJoined, members);
@@ -256,7 +260,12 @@ public final class Fleet implements Generators {
             members.forEach(Member::close);
             throw new CommandException(
                     "waited for %s at %s; generators that joined: %d, checkers: %d (%s)"
-                            .formatted(wanted, fleet.address(), withJob(members, Member.Job.GENERATOR).size(), withJob(members, Member.Job.CHECKER).size(), e.getMessage()),
+                            .formatted(
+                                    wanted,
+                                    fleet.address(),
+                                    withJob(members, Member.Job.GENERATOR).size(),
+                                    withJob(members, Member.Job.CHECKER).size(),
+                                    e.getMessage()),
                     e);
         } finally {
             halfJoined.values().forEach(Line::close);

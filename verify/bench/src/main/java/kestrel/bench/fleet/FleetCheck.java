@@ -26,7 +26,13 @@ final class FleetCheck implements AutoCloseable {
     private long endMicros;
 
     /** The director's own recording takes the number after those of the {@code senders}. */
-    FleetCheck(Fleet.Plan fleet, List<Member> generators, List<Member> checkers, int senders, Listing listing, String secret) {
+    FleetCheck(
+            Fleet.Plan fleet,
+            List<Member> generators,
+            List<Member> checkers,
+            int senders,
+            Listing listing,
+            String secret) {
         this.generators = generators;
         own = checkers.isEmpty() ? new CheckerHost(fleet.address().host(), secret) : null;
         List<Address> addresses = new ArrayList<>();

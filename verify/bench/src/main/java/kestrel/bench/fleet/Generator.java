@@ -1,14 +1,8 @@
 package kestrel.bench.fleet;
 
-import java.io.IOException;
-import java.io.UncheckedIOException;
-import java.net.ConnectException;
-import java.net.Socket;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
-import java.util.UUID;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Supplier;
@@ -21,7 +15,6 @@ import kestrel.bench.load.LoadPlan;
 import kestrel.bench.load.Origin;
 import kestrel.bench.load.SampledRequests.Journey;
 import kestrel.checker.spread.Recording;
-import kestrel.cluster.CommandException;
 import kestrel.cluster.Progress;
 import kestrel.platform.Address;
 import kestrel.protocol.Decoder;
@@ -122,7 +115,8 @@ public final class Generator {
     private void startRecordings(CheckPlan plan, int firstThread, int threads) {
         lines = new RecordLines(plan, secret);
         for (int number = firstThread; number < firstThread + threads; number++) {
-            Recording recording = lines.newRecording(number, threads, () -> System.nanoTime() + membership.offsetNanos());
+            Recording recording =
+                    lines.newRecording(number, threads, () -> System.nanoTime() + membership.offsetNanos());
             recordings.add(recording);
             recording.startSending(lines);
         }

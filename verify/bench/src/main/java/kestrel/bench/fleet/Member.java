@@ -1,18 +1,11 @@
 package kestrel.bench.fleet;
 
-import java.util.Locale;
 import java.util.ArrayDeque;
-import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
-import java.util.List;
-import java.util.Queue;
-import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.concurrent.atomic.AtomicLong;
+import java.util.Locale;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
-import java.util.function.Supplier;
 import kestrel.cluster.CommandException;
 import kestrel.protocol.Decoder;
 import kestrel.protocol.Encoder;

@@ -1,13 +1,12 @@
 package kestrel.bench.load;
 
-import java.util.function.Supplier;
-import kestrel.checker.History;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import kestrel.bench.Summary;
+import kestrel.checker.History;
 import kestrel.client.Client;
 import kestrel.protocol.funds.OpenOrder;
 

@@ -74,7 +74,8 @@ public final class Recording implements AutoCloseable {
     public void startSending(Outlets outlets) {
         for (int i = 0; i < open.length; i++) {
             int stage = i;
-            workers.start("record-" + number + "-" + stage, () -> send(stage, outlets.open(Route.records(number, stage))));
+            workers.start(
+                    "record-" + number + "-" + stage, () -> send(stage, outlets.open(Route.records(number, stage))));
         }
         workers.start("spill-" + number, () -> {
             while (!closed) {

@@ -101,7 +101,19 @@ public final class SpreadListings implements FinalState {
             long quantity,
             long makerFee,
             long takerFee) {
-        sendOfPair(TRADE, pair, Side.BUY, tradeSeq, makerAccount, makerOrder, takerAccount, takerOrder, price, quantity, makerFee, takerFee);
+        sendOfPair(
+                TRADE,
+                pair,
+                Side.BUY,
+                tradeSeq,
+                makerAccount,
+                makerOrder,
+                takerAccount,
+                takerOrder,
+                price,
+                quantity,
+                makerFee,
+                takerFee);
     }
 
     @Override

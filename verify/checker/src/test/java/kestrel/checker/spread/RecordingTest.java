@@ -1,11 +1,5 @@
 package kestrel.checker.spread;
 
-import kestrel.checker.Checker;
-import kestrel.checker.History;
-import kestrel.checker.Outcome;
-import kestrel.checker.Pair;
-import kestrel.checker.PipedChecker;
-import kestrel.checker.Verdict;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -14,6 +8,12 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
+import kestrel.checker.Checker;
+import kestrel.checker.History;
+import kestrel.checker.Outcome;
+import kestrel.checker.Pair;
+import kestrel.checker.PipedChecker;
+import kestrel.checker.Verdict;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 

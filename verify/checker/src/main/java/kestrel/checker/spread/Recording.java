@@ -6,9 +6,10 @@ import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.Objects;
-import java.util.concurrent.Semaphore;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.LongSupplier;
 import kestrel.checker.History;
 import kestrel.checker.recording.Header;
@@ -36,8 +37,8 @@ public final class Recording implements AutoCloseable {
     private final Packer[] open;
     private final ChunkQueue[] sealed;
     private final Workers workers = new Workers();
-    /** Wakes the threads at the end. */
-    private final Semaphore ending = new Semaphore(0);
+    /** Wakes the sending threads at the end. */
+    private final CountDownLatch ending = new CountDownLatch(1);
 
     private long recorderTick;
     private long tick;
@@ -80,7 +81,7 @@ public final class Recording implements AutoCloseable {
         workers.start("spill-" + number, () -> {
             while (!closed) {
                 if (!spill()) {
-                    rest();
+                    LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(QUIET_MILLIS));
                 }
             }
         });
@@ -93,7 +94,7 @@ public final class Recording implements AutoCloseable {
     /** Nothing more is recorded. */
     public synchronized void end() {
         ended = true;
-        ending.release(open.length + 1);
+        ending.countDown();
     }
 
     /** Gives up on what has not been sent, and deletes what is on disk. */
@@ -139,7 +140,7 @@ public final class Recording implements AutoCloseable {
 
     private void rest() {
         try {
-            var _ = ending.tryAcquire(QUIET_MILLIS, TimeUnit.MILLISECONDS);
+            var _ = ending.await(QUIET_MILLIS, TimeUnit.MILLISECONDS);
         } catch (InterruptedException e) {
             throw new IllegalStateException(e);
         }

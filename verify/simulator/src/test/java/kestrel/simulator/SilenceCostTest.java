@@ -14,6 +14,7 @@ import kestrel.client.TransferBatch;
 import kestrel.pipeline.mesh.MessageType;
 import kestrel.pipeline.spec.ClusterSpec;
 import kestrel.pipeline.spec.ProcessSpec;
+import kestrel.pipeline.spec.Role;
 import kestrel.pipeline.spec.ServiceNames;
 import kestrel.pipeline.spec.Setting;
 import kestrel.pipeline.spec.Tuning;
@@ -27,8 +28,10 @@ import kestrel.protocol.client.Accounts;
 import kestrel.protocol.funds.Call.Transfers.Row;
 import kestrel.simworld.Host;
 import kestrel.simworld.World;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * The longest wait that a silent machine costs with default settings, in simulated time. Work is nearly free here, so this is what the
@@ -55,6 +58,7 @@ class SilenceCostTest {
     private static final long GAP_NANOS = 1_000_000;
     private static final int REQUESTS_PER_READ = 5;
     private static final String ZONE = "0";
+    private static final Duration NOISE = Duration.ofMillis(60);
 
     private final World world = new World(1);
     private long longestNanos;
@@ -82,6 +86,63 @@ class SilenceCostTest {
         world.runFor(Duration.ofSeconds(1));
         assertThat(longestNanos - leaderlessNanos).isLessThan(millis * 1_000_000);
         assertThat(senders).allMatch(sender -> sender.client.outstanding() < 10);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void leadersThatWouldBeGivenLongAreReplacedAtOnceIfTheirWholeZoneIsSilent(int partitions) {
+        Cluster cluster = withNoisyLeaders(partitions);
+        List<Machine> lost = choose(Victim.ZONE, cluster);
+
+        cluster.cutOff(lost);
+
+        assertThat(world.runUntil(() -> isLedWithout(cluster, lost), Duration.ofMillis(25)))
+                .isTrue();
+    }
+
+    @Test
+    void aNoisyLeaderKeepsTheLeadWhileOneOfItsNeighboursAnswers() {
+        Cluster cluster = withNoisyLeaders(1);
+        Machine leader = choose(Victim.LEADER, cluster).getFirst();
+
+        choose(Victim.ZONE, cluster).stream()
+                .filter(machine -> machine.process.role() != Role.MATCHING)
+                .forEach(machine -> machine.host.pause(NOISE));
+        world.runFor(Duration.ofSeconds(1));
+
+        assertThat(leader.leads()).isTrue();
+    }
+
+    @Test
+    void afterAZoneHasOnlyHiccupedItsLeaderIsGivenLongAgain() {
+        Cluster cluster = withNoisyLeaders(1);
+        Machine leader = choose(Victim.LEADER, cluster).getFirst();
+        List<Boolean> kept = new ArrayList<>();
+
+        for (int hiccup = 0; hiccup < 2; hiccup++) {
+            choose(Victim.ZONE, cluster).forEach(machine -> machine.host.pause(NOISE));
+            // Long enough for the neighbours' own thresholds to have fallen again.
+            world.runFor(Duration.ofSeconds(5));
+            kept.add(leader.leads());
+            gatherLeaders(cluster);
+            world.runFor(Duration.ofMillis(100));
+        }
+
+        assertThat(kept).containsExactly(false, true);
+    }
+
+    /** They all are in one zone, and each has just been silent for long enough to be given the whole timeout. */
+    private Cluster withNoisyLeaders(int partitions) {
+        Cluster cluster = inThreeZones(partitions);
+        await(cluster, cluster::isLive);
+        world.runFor(Duration.ofSeconds(4));
+        gatherLeaders(cluster);
+        cluster.machines.stream().filter(Machine::leads).toList().forEach(leader -> {
+            leader.host.pause(NOISE);
+            world.runFor(NOISE.multipliedBy(2));
+        });
+        world.runFor(Duration.ofMillis(200));
+        return cluster;
     }
 
     private static boolean isLedWithout(Cluster cluster, List<Machine> lost) {

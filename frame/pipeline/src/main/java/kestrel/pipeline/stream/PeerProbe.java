@@ -10,7 +10,7 @@ import kestrel.protocol.Encoder;
  * Finds out within milliseconds that a process which serves streams has fallen silent. Quiet streams prove nothing, since their log
  * may have nothing new. So the process is asked for an echo, and only the wait for that counts. See journal/silent-replicas.md.
  */
-final class PeerProbe {
+public final class PeerProbe {
     /** No link is probed before it has been quiet for this long. */
     static final long LEAST_QUIET_NANOS = 2_000_000;
 
@@ -52,8 +52,17 @@ final class PeerProbe {
         dataAt = all.mesh().platform().nanos();
     }
 
+    public boolean isConnected() {
+        return link.isOpen();
+    }
+
+    /** Whether nothing has been heard from it since it was last probed. */
+    public boolean owesAnswer() {
+        return owesAnswer;
+    }
+
     /** Until its next message. */
-    boolean isSuspect() {
+    public boolean isSuspect() {
         return isSuspect;
     }
 
@@ -66,7 +75,7 @@ final class PeerProbe {
     }
 
     /** Asks for an echo, unless the peer already owes an answer. Any stream's message serves as one. */
-    void probe(long nowNanos) {
+    public void probe(long nowNanos) {
         probeAt = Agent.IDLE;
         if (owesAnswer || !link.isOpen()) {
             return;
@@ -81,7 +90,7 @@ final class PeerProbe {
     }
 
     /** Call it now and then. A far peer would otherwise be suspected at its first probe. */
-    void calibrate(long nowNanos) {
+    public void calibrate(long nowNanos) {
         if (generation != link.generation()) {
             generation = link.generation();
             leastRoundTripNanos = LONGEST_ROUND_TRIP_NANOS;

@@ -132,13 +132,14 @@ public final class Upstreams implements Agent {
             slot = slots.size();
             slots.add(null);
         }
-        UpstreamReplica copy = new UpstreamReplica(stream, peerOf(mesh.link(process)), slot);
+        UpstreamReplica copy = new UpstreamReplica(stream, probeOf(process), slot);
         slots.set(slot, copy);
         return copy;
     }
 
-    private PeerProbe peerOf(Link link) {
-        return peersByLink.computeIfAbsent(link, _ -> {
+    /** The process is dialled from now on. Streams avoid it while anyone's probe of it goes unanswered. */
+    public PeerProbe probeOf(String process) {
+        return peersByLink.computeIfAbsent(mesh.link(process), link -> {
             peers.add(new PeerProbe(this, link));
             return peers.getLast();
         });

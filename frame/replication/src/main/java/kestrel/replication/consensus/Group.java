@@ -87,7 +87,7 @@ public final class Group {
                 peers.add(new Peer(index, host.mesh().link(names.get(index))));
             }
         }
-        leaderWatch = new LeaderWatch(peers, timeoutNanos);
+        leaderWatch = new LeaderWatch(host, peers, timeoutNanos);
         logFolder = host.folder(Store.logPath(ServiceNames.funds(partition)));
         refilling = logFolder.disk().exists(logFolder.file(REFILLING_FILE));
 

@@ -1,14 +1,15 @@
 package kestrel.replication.consensus;
 
 import java.util.List;
+import kestrel.pipeline.Host;
 import kestrel.pipeline.mesh.Link;
 import kestrel.platform.Agent;
 import kestrel.platform.SilenceDetector;
 import kestrel.protocol.Rulebook;
 
 /**
- * A member's watch for a silent leader, with a {@link SilenceDetector} for each other member. Suspicion only starts a pre-vote.
- * Stepping down, marking out and all else go by the whole failure timeout. See journal/failure-detector.md.
+ * A member's watch for a silent leader, with a {@link SilenceDetector} and a {@link ZoneWatch} for each other member. Suspicion only
+ * starts a pre-vote. Stepping down, marking out and all else go by the whole failure timeout. See journal/failure-detector.md.
  */
 final class LeaderWatch {
     /** Of its own threshold. Two followers never hear the leader at quite the same moments. */
@@ -17,15 +18,19 @@ final class LeaderWatch {
     /** An operator who raises the timeout does so to ride out long pauses, which even a steady leader may have. */
     private static final long MOST_SAVED_NANOS = 90_000_000;
 
+    private static final long MOST_SAVED_FOR_ZONE_NANOS = 100_000_000;
+
     private static final class Watched {
         final Group.Peer peer;
         final SilenceDetector detector;
+        final ZoneWatch zone;
         /** Of its last append. */
         long term;
 
         long framesHeard;
 
-        Watched(Group.Peer peer, SilenceDetector detector) {
+        Watched(Group.Peer peer, SilenceDetector detector, ZoneWatch zone) {
+            this.zone = zone;
             this.peer = peer;
             this.detector = detector;
         }
@@ -35,11 +40,12 @@ final class LeaderWatch {
     private final long leastNanos;
     private final Watched[] watched;
 
-    LeaderWatch(List<Group.Peer> peers, long timeoutNanos) {
+    LeaderWatch(Host host, List<Group.Peer> peers, long timeoutNanos) {
         this.timeoutNanos = timeoutNanos;
         leastNanos = Math.max(timeoutNanos / 4, timeoutNanos - MOST_SAVED_NANOS);
+        long zoneNanos = Math.max(timeoutNanos / 6, timeoutNanos - MOST_SAVED_FOR_ZONE_NANOS);
         watched = peers.stream()
-                .map(peer -> new Watched(peer, new SilenceDetector(leastNanos, timeoutNanos)))
+                .map(peer -> new Watched(peer, new SilenceDetector(leastNanos, timeoutNanos), new ZoneWatch(host, peer.link().peer(), zoneNanos)))
                 .toArray(Watched[]::new);
     }
 
@@ -60,14 +66,17 @@ final class LeaderWatch {
             leader.detector.allowForStart(nowNanos);
             leader.term = term;
             leader.detector.forget();
+            leader.zone.forget();
         }
         onHeard(leader, nowNanos);
         leader.detector.expect(nowNanos);
+        leader.zone.expect(nowNanos);
     }
 
     /** The time until that member is heard again says nothing of its noise. */
     void onDisconnected(int member) {
         of(member).detector.forget();
+        of(member).zone.forget();
     }
 
     /**
@@ -84,6 +93,7 @@ final class LeaderWatch {
                 onHeard(one, nowNanos);
             }
             one.framesHeard = framesHeard;
+            deadline = Math.min(deadline, one.zone.step(nowNanos));
             if (!one.detector.isSuspect(nowNanos)) {
                 deadline = Math.min(deadline, one.detector.nextLookNanos());
             }
@@ -92,12 +102,13 @@ final class LeaderWatch {
     }
 
     boolean suspects(int member, long nowNanos) {
-        return of(member).detector.isSuspect(nowNanos);
+        return of(member).detector.isSuspect(nowNanos) || of(member).zone.isSuspect();
     }
 
     /** Whether it has been silent for long enough to agree with another follower that suspects it. */
     boolean seconds(int member, long nowNanos) {
-        return of(member).detector.isSilentFor(SECONDING_SHARE, nowNanos);
+        Watched leader = of(member);
+        return leader.detector.isSilentFor(SECONDING_SHARE, nowNanos) || leader.zone.isSuspect() || leader.zone.isUnanswered();
     }
 
     long thresholdNanos(int member, long nowNanos) {
@@ -116,6 +127,7 @@ final class LeaderWatch {
     private void onHeard(Watched sender, long nowNanos) {
         boolean wasFalseAlarm = sender.detector.isSuspect(nowNanos) && !sender.detector.isFault(nowNanos);
         sender.detector.onHeard(nowNanos);
+        sender.zone.onHeard(nowNanos);
         if (wasFalseAlarm) {
             // On a crowded host the next leader will be as late.
             long sharedNanos = Math.min(sender.detector.thresholdNanos(nowNanos), 2 * timeoutNanos);

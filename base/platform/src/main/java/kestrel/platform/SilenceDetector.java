@@ -17,8 +17,6 @@ public final class SilenceDetector {
     /** After a false alarm, and while such noise keeps coming, it does so for this long, but at no more than the usual timeout. */
     static final long LONG_MEMORY_NANOS = 15_000_000_000L;
 
-    static final long START_NANOS = 1_000_000_000;
-
     private static final int MOST_TIMES_USUAL = 4;
     private static final int MARGIN_TIMES = 2;
     private static final int LOOKS_PER_THRESHOLD = 4;
@@ -28,7 +26,6 @@ public final class SilenceDetector {
     private final RecentPeak longMemory = new RecentPeak(LONG_MEMORY_NANOS);
     private final RecentPeak shortMemory = new RecentPeak(SHORT_MEMORY_NANOS);
     private boolean isNew = true;
-    private long startsUntil = Long.MIN_VALUE;
 
     // The silence under way.
     private boolean isOwed;
@@ -93,12 +90,6 @@ public final class SilenceDetector {
         shortMemory.add(usualNanos / MARGIN_TIMES, nowNanos);
     }
 
-    /** The same for just long enough to see it at that work, for a peer that is heard many times a second. */
-    public void allowForStart(long nowNanos) {
-        isNew = false;
-        startsUntil = nowNanos + START_NANOS;
-    }
-
     /** Takes a false alarm about another peer, which may share this one's noise. It gets this threshold for some seconds. */
     public void shareFalseAlarm(long nanos, long nowNanos) {
         shortMemory.add(nanos / MARGIN_TIMES, nowNanos);
@@ -132,9 +123,7 @@ public final class SilenceDetector {
 
     /** For a silence that begins now. */
     public long thresholdNanos(long nowNanos) {
-        long lasting = nowNanos < startsUntil
-                ? usualNanos
-                : Math.clamp(MARGIN_TIMES * longMemory.get(nowNanos), leastNanos, usualNanos);
+        long lasting = Math.clamp(MARGIN_TIMES * longMemory.get(nowNanos), leastNanos, usualNanos);
         return Math.clamp(MARGIN_TIMES * shortMemory.get(nowNanos), lasting, MOST_TIMES_USUAL * usualNanos);
     }
 

@@ -23,17 +23,6 @@ class SilenceDetectorTest {
     }
 
     @Test
-    void aPeerThatStartsOnNewWorkIsJudgedByItsOwnSilencesAfterASecond() {
-        detector.allowForStart(now);
-        assertThat(timeToSuspicion()).isEqualTo(USUAL);
-        fallSilentFor(20 * MILLI);
-
-        beatFor(SilenceDetector.START_NANOS);
-
-        assertThat(timeToSuspicion()).isEqualTo(40 * MILLI);
-    }
-
-    @Test
     void aSilenceThatEndedRaisesTheThresholdForSomeSeconds() {
         beatFor(2 * SilenceDetector.SHORT_MEMORY_NANOS);
         fallSilentFor(25 * MILLI);

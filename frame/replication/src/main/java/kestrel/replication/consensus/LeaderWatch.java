@@ -45,7 +45,10 @@ final class LeaderWatch {
         leastNanos = Math.max(timeoutNanos / 4, timeoutNanos - MOST_SAVED_NANOS);
         long zoneNanos = Math.max(timeoutNanos / 6, timeoutNanos - MOST_SAVED_FOR_ZONE_NANOS);
         watched = peers.stream()
-                .map(peer -> new Watched(peer, new SilenceDetector(leastNanos, timeoutNanos), new ZoneWatch(host, peer.link().peer(), zoneNanos)))
+                .map(peer -> new Watched(
+                        peer,
+                        new SilenceDetector(leastNanos, timeoutNanos),
+                        new ZoneWatch(host, peer.link().peer(), zoneNanos)))
                 .toArray(Watched[]::new);
     }
 
@@ -57,13 +60,12 @@ final class LeaderWatch {
     /** The sender leads this term, and owes another append. */
     void onAppend(int member, Link link, long term, long nowNanos) {
         Watched leader = of(member);
-        // A leader of 0.6.0 must load its state again if it is deposed.
-        if (!link.peerKnows(Rulebook.V0_7)) {
+        // A new leader takes on the load, perhaps with cold code. One of 0.6.0 must load its state again if it is
+        // deposed.
+        if (term != leader.term || !link.peerKnows(Rulebook.V0_7)) {
             leader.detector.allowForNoise(nowNanos);
         }
         if (term != leader.term) {
-            // It takes on the load, perhaps with cold code.
-            leader.detector.allowForStart(nowNanos);
             leader.term = term;
             leader.detector.forget();
             leader.zone.forget();
@@ -108,7 +110,9 @@ final class LeaderWatch {
     /** Whether it has been silent for long enough to agree with another follower that suspects it. */
     boolean seconds(int member, long nowNanos) {
         Watched leader = of(member);
-        return leader.detector.isSilentFor(SECONDING_SHARE, nowNanos) || leader.zone.isSuspect() || leader.zone.isUnanswered();
+        return leader.detector.isSilentFor(SECONDING_SHARE, nowNanos)
+                || leader.zone.isSuspect()
+                || leader.zone.isUnanswered();
     }
 
     long thresholdNanos(int member, long nowNanos) {

@@ -158,6 +158,13 @@ public final class SimNetwork {
         }
     }
 
+    /** Holds up what one machine sends another next. */
+    public void stall(Host from, Host to, Duration duration) {
+        open.stream()
+                .filter(end -> end.host() == from && end.leadsTo(to))
+                .forEach(end -> end.stall(duration.toNanos()));
+    }
+
     /** From now on, processes space their writes as they do on a real network with this round trip. */
     public void pace(Duration roundTrip) {
         leastGapNanos = Pacer.leastGapNanos(roundTrip.toNanos());

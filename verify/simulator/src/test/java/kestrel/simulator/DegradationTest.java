@@ -109,6 +109,23 @@ class DegradationTest {
     }
 
     @Test
+    void aLeaderThatALoneTwinIsSlowToAnswerKeepsTheLead() {
+        Floor floor = new Floor(1);
+        Machine leader = floor.leader();
+        List<Machine> twins = floor.cluster.holders(ServiceNames.shard(0));
+        floor.cluster.cutOff(List.of(twins.getFirst()));
+        floor.world.runFor(Duration.ofMillis(300));
+
+        for (int left = 20; left > 0; left--) {
+            floor.world.network().stall(twins.getLast().host, leader.host, Duration.ofMillis(90));
+            floor.world.runFor(Duration.ofMillis(95));
+        }
+
+        assertThat(floor.handOvers()).isZero();
+        assertThat(leader.degradation()).isNull();
+    }
+
+    @Test
     void aDiskThatItsOwnLogsHaveFilledHoldsOrdersBack() {
         Floor floor = new Floor(1);
         Machine twin = floor.firstOf(Role.MATCHING);

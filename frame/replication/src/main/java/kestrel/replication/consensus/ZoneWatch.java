@@ -91,8 +91,9 @@ final class ZoneWatch {
             forget();
             return NEVER;
         }
-        boolean areOverdue = neighbours.stream().filter(PeerProbe::isConnected).allMatch(PeerProbe::isSuspect);
-        isSuspect = areOverdue && nowNanos >= askedAt + answerNanos;
+        // A busy neighbour is given long for its echo, so the steadier ones decide.
+        isSuspect = neighbours.stream().filter(PeerProbe::isSuspect).count() >= LEAST_NEIGHBOURS
+                && nowNanos >= askedAt + answerNanos;
         // The probes are watched later in the turn, so what they find is seen only in the next.
         return isSuspect ? NEVER : Math.max(askedAt + answerNanos, nowNanos + answerNanos / 8);
     }

@@ -165,7 +165,7 @@ public final class FailureDetector {
         waits.add(new Wait(Degradation.BUSY_PROCESSORS, condition.signs().coreNanos()));
         waits.add(new Wait(Degradation.FUNDS_LINK, quickest(known.followers(), nowNanos), Weight.HOLDS_UP_CLIENTS));
         for (List<String> twins : known.venue().placement().twins()) {
-            waits.add(new Wait(Degradation.SHARD_LINK, quickest(twins, nowNanos)));
+            waits.add(waitForTwins(twins, nowNanos));
         }
         // One gateway's trouble is cured by moving its clients.
         long gatewayNanos = DegradationRule.median(known.gateways(), name -> waitForGateway(name, nowNanos));
@@ -178,6 +178,17 @@ public final class FailureDetector {
         known.gateways().forEach(gateway -> waits.add(cutFrom(gateway, Degradation.GATEWAY_LINK, nowNanos)));
         known.foreigners().forEach(member -> waits.add(cutFrom(member, Degradation.FUNDS_LINK, nowNanos)));
         return waits;
+    }
+
+    /**
+     * A twin that has lost the other does the work of both, and is slowest to answer the member that it has most traffic with,
+     * whichever that is. So its delays count against no member.
+     */
+    private Wait waitForTwins(List<String> twins, long nowNanos) {
+        long answering = twins.stream()
+                .filter(twin -> probes.isConnected(twin) && !probes.isSilent(twin, group.timeoutNanos, nowNanos))
+                .count();
+        return new Wait(Degradation.SHARD_LINK, quickest(twins, nowNanos), answering == 1 ? Weight.NONE : Weight.USUAL);
     }
 
     /** An overloaded gateway is furthest behind on the leader's link, whoever leads. A hand-over would only have its clients resend. */

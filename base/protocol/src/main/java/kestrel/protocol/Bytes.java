@@ -40,6 +40,22 @@ public final class Bytes {
         return at + 1;
     }
 
+    /**
+     * As {@link #putVarint}, but faster for a number that is likely to be long, such as a hashed id. It may overwrite the eight bytes
+     * from the offset.
+     */
+    static int putWideVarint(byte[] bytes, int offset, long value) {
+        if (value >>> 28 == 0 || value >>> 56 != 0) {
+            return putVarint(bytes, offset, value);
+        }
+        long bits = (value & 0x0FFF_FFFFL) | (value << 4 & 0x0FFF_FFFF_0000_0000L);
+        bits = (bits & 0x0000_3FFF_0000_3FFFL) | (bits << 2 & 0x3FFF_0000_3FFF_0000L);
+        bits = (bits & 0x007F_007F_007F_007FL) | (bits << 1 & 0x7F00_7F00_7F00_7F00L);
+        int spareBytes = Long.numberOfLeadingZeros(bits) / Byte.SIZE;
+        putLong(bytes, offset, bits | (0x0080_8080_8080_8080L >>> (spareBytes * Byte.SIZE)));
+        return offset + Long.BYTES - spareBytes;
+    }
+
     public static int varintLength(long value) {
         return (Long.SIZE - Long.numberOfLeadingZeros(value | 1) + 6) / 7;
     }

@@ -127,6 +127,20 @@ public final class Decoder {
         throw new MalformedException("a number is cut short or too long");
     }
 
+    /** As {@link #varint}, but faster for a number that is likely to be long, such as a hashed id. */
+    long wideVarint() {
+        if (limit - offset < Long.BYTES) {
+            return varint();
+        }
+        long eight = Bytes.getLong(bytes, offset);
+        long ends = ~eight & VarintWindow.TOP_BITS;
+        if (ends == 0) {
+            return varint();
+        }
+        offset += Long.numberOfTrailingZeros(ends) / Byte.SIZE + 1;
+        return VarintWindow.valueOf(eight & (ends ^ (ends - 1)));
+    }
+
     /** A varint that must be an int and not negative: a count, a length or an index. */
     public int count() {
         return toCount(varint());

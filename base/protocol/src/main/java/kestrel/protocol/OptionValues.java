@@ -168,7 +168,7 @@ final class OptionValues {
 
     private static long readNumber(Decoder in) {
         int start = in.offset();
-        long value = in.varint();
+        long value = in.wideVarint();
         if (in.offset() - start + 1 != bytesOf(value)) {
             throw new MalformedException("a field is empty or padded");
         }
@@ -177,7 +177,9 @@ final class OptionValues {
 
     private static void writeNumber(int key, long value, Encoder out) {
         if (value != 0) {
-            out.u8(key).varint(value);
+            int at = out.reserve(1 + Encoder.MAX_VARINT_BYTES);
+            out.array()[at] = (byte) key;
+            out.rewind(Bytes.putWideVarint(out.array(), at + 1, value));
         }
     }
 

@@ -1,6 +1,7 @@
 package kestrel.protocol;
 
 import static kestrel.protocol.Bytes.putVarint;
+import static kestrel.protocol.Bytes.putWideVarint;
 import static kestrel.protocol.Encoder.zigzag;
 
 /**
@@ -47,6 +48,9 @@ public final class RequestCodec {
     int session;
     long number;
 
+    /** Whether the request before had a label. The next is then likely to have hashed ids and flags, which are long numbers. */
+    private boolean expectsWide;
+
     private RequestCodec(boolean accepted) {
         this.accepted = accepted;
     }
@@ -82,12 +86,12 @@ public final class RequestCodec {
                 | request.tif.ordinal() << TIF_SHIFT
                 | (request.market ? MARKET : 0);
         at = writeHead(kind, request.account, request.session, request.number, request.clientOrderId, bytes, at);
-        at = putVarint(
+        at = putWideVarint(
                 bytes,
                 at,
                 Integer.toUnsignedLong(request.pair) | (unusual ? flagsOf(request, fields) << Integer.SIZE : 0));
         if (request.action != Action.NEW) {
-            at = putVarint(bytes, at, zigzag(request.clientOrderId - request.target));
+            at = putWideVarint(bytes, at, zigzag(request.clientOrderId - request.target));
         }
         if (request.isPriced()) {
             at = putVarint(bytes, putVarint(bytes, at, request.price), request.quantity);
@@ -121,7 +125,7 @@ public final class RequestCodec {
             }
             at = putVarint(bytes, at, zigzag(newNumber - number));
         }
-        at = putVarint(bytes, at, zigzag(id - clientOrderId));
+        at = putWideVarint(bytes, at, zigzag(id - clientOrderId));
         remember(newAccount, newSession, newNumber, id);
         return at;
     }
@@ -139,10 +143,11 @@ public final class RequestCodec {
         boolean nextNumber = (firstByte & NEXT_NUMBER) != 0;
         request.session = accepted && !nextNumber ? in.count() : session;
         request.number = number + (nextNumber ? 1 : in.signed());
-        request.clientOrderId = clientOrderId + in.signed();
-        long pairAndFlags = in.varint();
+        request.clientOrderId = clientOrderId + Decoder.unzigzag(readLikelyWide(in));
+        long pairAndFlags = readLikelyWide(in);
         request.pair = (int) pairAndFlags;
-        request.target = request.action == Action.NEW ? 0 : request.clientOrderId - in.signed();
+        request.target =
+                request.action == Action.NEW ? 0 : request.clientOrderId - Decoder.unzigzag(readLikelyWide(in));
         boolean priced = request.action != Action.CANCEL;
         request.price = priced ? in.varint() : 0;
         request.quantity = priced ? in.varint() : 0;
@@ -153,7 +158,12 @@ public final class RequestCodec {
         } else {
             readUnusual(pairAndFlags >>> Integer.SIZE, in, request);
         }
+        expectsWide = request.has(OptionValues.LABEL);
         remember(request);
+    }
+
+    private long readLikelyWide(Decoder in) {
+        return expectsWide ? in.wideVarint() : in.varint();
     }
 
     private long flagsOf(Request request, Fields fields) {

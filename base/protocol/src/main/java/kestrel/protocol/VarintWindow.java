@@ -7,7 +7,7 @@ final class VarintWindow {
     /** The array must go on this far beyond a window's start, since whole words are read and copied. */
     static final int READ_BYTES = Long.SIZE + 2 * Long.BYTES;
 
-    private static final long TOP_BITS = 0x8080_8080_8080_8080L;
+    static final long TOP_BITS = 0x8080_8080_8080_8080L;
 
     /** Multiplying by it collects the top bit of each byte in the top byte. */
     private static final long COLLECTOR = 0x0002_0408_1020_4081L;
@@ -33,8 +33,12 @@ final class VarintWindow {
         if (length >= Long.BYTES) {
             return spare.wrap(source, at, length).varint();
         }
-        long bits = Bytes.getLong(source, at) & ((1L << (length * Byte.SIZE)) - 1);
-        bits = (bits & 0x007F_007F_007F_007FL) | (bits & 0x7F00_7F00_7F00_7F00L) >>> 1;
+        return valueOf(Bytes.getLong(source, at) & ((1L << (length * Byte.SIZE)) - 1));
+    }
+
+    /** Of a varint's bytes, the first in the low byte, with zeros after them. */
+    static long valueOf(long eight) {
+        long bits = (eight & 0x007F_007F_007F_007FL) | (eight & 0x7F00_7F00_7F00_7F00L) >>> 1;
         bits = (bits & 0x0000_3FFF_0000_3FFFL) | (bits & 0x3FFF_0000_3FFF_0000L) >>> 2;
         return (bits & 0x0FFF_FFFFL) | (bits & 0x0FFF_FFFF_0000_0000L) >>> 4;
     }

@@ -34,6 +34,24 @@ class EncodingTest {
         assertThat(in.hasRemaining()).isFalse();
     }
 
+    @Property
+    void wideVarintsAreTheSameBytes(
+            @ForAll long bits, @ForAll @IntRange(max = 63) int shift, @ForAll @IntRange(max = 9) int following) {
+        long number = (bits * 0x9E37_79B9_7F4A_7C15L) >>> shift;
+        byte[] usual = new Encoder().varint(number).toArray();
+        byte[] wide = new byte[2 * Encoder.MAX_VARINT_BYTES];
+
+        int end = Bytes.putWideVarint(wide, 0, number);
+        assertThat(Arrays.copyOf(wide, end)).isEqualTo(usual);
+
+        Arrays.fill(wide, end, wide.length, (byte) bits);
+        Decoder in = new Decoder().wrap(wide, 0, end + following);
+        assertThat(in.wideVarint()).isEqualTo(number);
+        assertThat(in.remaining()).isEqualTo(following);
+        assertThatExceptionOfType(MalformedException.class)
+                .isThrownBy(() -> new Decoder().wrap(wide, 0, end - 1).wideVarint());
+    }
+
     @Example
     void numbersHaveTheirDocumentedBytes() {
         assertThat(new Encoder().varint(300).signed(-2).i32(0x01020304).toArray())

@@ -32,11 +32,6 @@ public final class TrackedOrders {
 
     private static final int LABEL = 2;
 
-    // The fields of {@link #counters}.
-    private static final int SIZE = 0;
-    private static final int MADE = 1;
-    private static final int FREE = 2;
-
     private final Orders orders;
     private final OrderNotes notes;
     private final Rules rules;
@@ -47,7 +42,9 @@ public final class TrackedOrders {
     /** They count from 1. Rows by slot would need no link, but would take their memory for plain orders too. */
     private final LongArray rows;
 
+    /** One word: how many rows are in use (high half), and the first free one. While none is free, those in use are the first. */
     private final LongArray counters;
+
     private final Lookahead expectedNotes;
     private final long[] wanted = new long[4 * Lookahead.GROUP];
 
@@ -60,13 +57,13 @@ public final class TrackedOrders {
         notes = new OrderNotes(memory);
         links = memory.addedIn(Rulebook.V0_7).newArray();
         rows = memory.addedIn(Rulebook.V0_7).newArray(LABEL + Label.MAX_WORDS);
-        counters = memory.addedIn(Rulebook.V0_7).newArray(FREE + 1);
+        counters = memory.addedIn(Rulebook.V0_7).newArray();
         expectedNotes = notes.lookahead();
     }
 
     /** How many have a row. */
     public int size() {
-        return (int) counters.get(0, SIZE);
+        return (int) (counters.get(0) >>> Integer.SIZE);
     }
 
     public boolean hasRow(int order) {
@@ -95,10 +92,9 @@ public final class TrackedOrders {
             notes.remove(noteOf(order));
         }
         if (number != NONE) {
-            long counts = counters.edit(0);
-            rows.set(number, FILLED_VALUE, field(counts, FREE));
-            setField(counts, FREE, number);
-            setField(counts, SIZE, field(counts, SIZE) - 1);
+            long counts = counters.get(0);
+            rows.set(number, FILLED_VALUE, (int) counts);
+            counters.set(0, ((counts >>> Integer.SIZE) - 1) << Integer.SIZE | number);
             links.set(order, 0);
         }
     }
@@ -198,16 +194,11 @@ public final class TrackedOrders {
     }
 
     private int takeRow() {
-        long counts = counters.edit(0);
-        setField(counts, SIZE, field(counts, SIZE) + 1);
-        int number = (int) field(counts, FREE);
-        if (number == NONE) {
-            number = (int) field(counts, MADE) + 1;
-            setField(counts, MADE, number);
-        } else {
-            setField(counts, FREE, rows.get(number, FILLED_VALUE));
-        }
-        return number;
+        long counts = counters.get(0);
+        long size = (counts >>> Integer.SIZE) + 1;
+        int free = (int) counts;
+        counters.set(0, size << Integer.SIZE | (free == NONE ? NONE : rows.get(free, FILLED_VALUE)));
+        return free == NONE ? (int) size : free;
     }
 
     private int rowOf(int order) {

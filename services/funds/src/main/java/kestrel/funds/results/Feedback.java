@@ -91,12 +91,9 @@ public final class Feedback {
                 prefetch.finishedOrder(effect.account(), effect.id());
                 yield gatherOrder();
             }
-            case RECEIPT_END -> {
-                prefetch.receipt(effect.account(), effect.id());
-                yield 0;
-            }
             case POSTING -> prefetch.balance(effect.account(), effect.subject());
             case LEVEL_FILL,
+                    RECEIPT_END,
                     LADDER,
                     VALUE_LIMIT,
                     FEE,

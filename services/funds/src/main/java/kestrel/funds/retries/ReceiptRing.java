@@ -3,6 +3,7 @@ package kestrel.funds.retries;
 import static kestrel.funds.retries.RingIndex.NOWHERE;
 import static kestrel.state.LongArray.field;
 
+import java.util.Arrays;
 import java.util.function.LongPredicate;
 import kestrel.protocol.Outcome;
 import kestrel.state.Invariant;
@@ -28,6 +29,9 @@ final class ReceiptRing {
     private static final long[] EMPTY_PAGE = new long[PAGE_WORDS];
     private static final int INDEXED_TOGETHER = 8 * PAGE_WORDS;
     private static final int MARK_GROUPS = 1 << 10;
+    /** Several times what a burst leaves waiting for the shards. */
+    private static final int PENDING_SLOTS = 1 << 13;
+
     private static final long ODD_A = 0x9E37_79B9_7F4A_7C15L;
     private static final long ODD_B = 0xD6E8_FEB8_6659_FD93L;
 
@@ -60,6 +64,9 @@ final class ReceiptRing {
      */
     private final LongArray lastMarks;
 
+    /** By hash, the place of the last pending receipt. Its shard answers within milliseconds, and this then spares a search. */
+    private final long[] latestPending = new long[PENDING_SLOTS];
+
     private final Receipt found = new Receipt();
     private final long[] row = new long[ReceiptRow.MAX_WORDS + 1];
     private final LongPredicate isWanted = this::isWanted;
@@ -86,6 +93,7 @@ final class ReceiptRing {
         index = new RingIndex(memory);
         lastMarks = memory.newDerivedArray(1);
         memory.afterUndo(() -> {
+            Arrays.fill(latestPending, NOWHERE);
             readCounters();
             index.goBackTo(startPlace, endPlace);
         });
@@ -93,6 +101,7 @@ final class ReceiptRing {
 
     /** Call it once, before all else or after a load. The salt is a secret, so that clients cannot pick ids that collide. */
     void buildIndex(long salt) {
+        Arrays.fill(latestPending, NOWHERE);
         saltA = ODD_A ^ salt;
         saltB = ODD_B ^ fold(salt, ODD_B);
         readCounters();
@@ -141,9 +150,21 @@ final class ReceiptRing {
         if (!mayHold(account)) {
             return NOWHERE;
         }
+        int hash = hash(account, id);
+        if (!index.mayHold(hash)) {
+            return NOWHERE;
+        }
         wantedAccount = account;
         wantedId = id;
-        return index.find(hash(account, id), isWanted);
+        return index.find(hash, isWanted);
+    }
+
+    /** As {@link #find}, for a receipt that is likely to be pending, and to have been added lately. */
+    long findPending(long account, long id) {
+        long place = latestPending[slotOf(hash(account, id))];
+        wantedAccount = account;
+        wantedId = id;
+        return place >= startPlace && isWanted(place) ? place : find(account, id);
     }
 
     /** The result is valid until the next call. */
@@ -289,7 +310,11 @@ final class ReceiptRing {
     }
 
     private void enter(Receipt receipt, long place) {
-        index.add(hash(receipt.account, receipt.clientOrderId), place);
+        int hash = hash(receipt.account, receipt.clientOrderId);
+        index.add(hash, place);
+        if (Receipt.isPending(receipt.kind)) {
+            latestPending[slotOf(hash)] = place;
+        }
         if (receipt.account < 0) {
             lastMarks.set(groupOf(receipt.account), place + 1);
         }
@@ -321,6 +346,10 @@ final class ReceiptRing {
 
     private static long fold(long a, long b) {
         return (a * b) ^ Math.multiplyHigh(a, b);
+    }
+
+    private static int slotOf(int hash) {
+        return hash & (PENDING_SLOTS - 1);
     }
 
     private static int groupOf(long account) {

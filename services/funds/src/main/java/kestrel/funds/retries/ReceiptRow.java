@@ -57,27 +57,30 @@ final class ReceiptRow {
         int pair = receipt.pair();
         words[ID] = receipt.clientOrderId;
         words[SENDER] = (long) receipt.origin << Integer.SIZE | (account & LOW_HALF);
-        // Each optional word is written, and the next overwrites it if it is zero, since no branch could be predicted.
         int at = MIN_WORDS;
         int present = 0;
-        long word = (account ^ (int) account) | pair >>> PAIR_BITS;
-        present |= isSet(word);
-        words[at] = word;
-        at += isSet(word);
-        word = receipt.price << Integer.SIZE | (receipt.total & LOW_HALF);
-        present |= isSet(word) << 1;
-        words[at] = word;
-        at += isSet(word);
-        word = (receipt.price & ~LOW_HALF) | receipt.total >>> Integer.SIZE;
-        present |= isSet(word) << 2;
-        words[at] = word;
-        at += isSet(word);
+        long beyond = (account ^ (int) account) | pair >>> PAIR_BITS;
+        if (beyond != 0) {
+            present |= 1;
+            words[at++] = beyond;
+        }
+        // A word that is as often zero as not is written in any case, and the next overwrites it if it is.
+        long lows = receipt.price << Integer.SIZE | (receipt.total & LOW_HALF);
+        present |= isSet(lows) << 1;
+        words[at] = lows;
+        at += isSet(lows);
+        long highs = (receipt.price & ~LOW_HALF) | receipt.total >>> Integer.SIZE;
+        if (highs != 0) {
+            present |= 4;
+            words[at++] = highs;
+        }
         present |= isSet(receipt.detail) << 3;
         words[at] = receipt.detail;
         at += isSet(receipt.detail);
-        present |= isSet(receipt.filledValue) << 4;
-        words[at] = receipt.filledValue;
-        at += isSet(receipt.filledValue);
+        if (receipt.filledValue != 0) {
+            present |= 16;
+            words[at++] = receipt.filledValue;
+        }
         for (int i = 0; i < receipt.labelWords; i++) {
             words[at++] = receipt.label[i];
         }

@@ -195,9 +195,9 @@ public final class Receipts {
         return receipt != null && isOfQuoteOn(pair, receipt) && Receipt.isPending(receipt.kind);
     }
 
-    /** How a record of the log names a receipt in the ring, or {@link #NOT_IN_RING}. */
+    /** How a record of the log names a pending receipt in the ring, or {@link #NOT_IN_RING}. */
     public long distanceOf(long account, long id) {
-        long place = ring.find(account, id);
+        long place = ring.findPending(account, id);
         return place == NOWHERE ? NOT_IN_RING : ring.distanceOf(place);
     }
 

@@ -77,18 +77,33 @@ final class RingIndex {
         int bucket = bucketOf(hash);
         for (int left = SEGMENT_BUCKETS; left > 0; left--, bucket = next(bucket)) {
             long row = buckets.read(bucket);
-            int free = 0;
             for (int i = 0; i < ENTRIES; i++) {
-                free |= hasLapsed(field(row, i)) << i;
-            }
-            if (free != 0) {
-                buckets.set(
-                        bucket, Integer.numberOfTrailingZeros(free), (long) hash << Integer.SIZE | (place & LOW_HALF));
-                return;
+                long entry = field(row, i);
+                if (entry == 0 || offsetOf(entry) >= length) {
+                    buckets.set(bucket, i, (long) hash << Integer.SIZE | (place & LOW_HALF));
+                    return;
+                }
             }
             buckets.set(bucket, OVERFLOW, Math.max(field(row, OVERFLOW), place + 1));
         }
         throw Invariant.broken("the index of receipts has room");
+    }
+
+    /** False only if {@link #find} would find nothing. Nearly every id is new, so this is all that most searches take. */
+    boolean mayHold(int hash) {
+        long row = buckets.read(bucketOf(hash));
+        return field(row, OVERFLOW) > start
+                || hashAt(row, 0) == hash
+                || hashAt(row, 1) == hash
+                || hashAt(row, 2) == hash
+                || hashAt(row, 3) == hash
+                || hashAt(row, 4) == hash
+                || hashAt(row, 5) == hash
+                || hashAt(row, ENTRIES - 1) == hash;
+    }
+
+    private static int hashAt(long row, int entry) {
+        return (int) (field(row, entry) >> Integer.SIZE);
     }
 
     /** Tries the places that have the hash, and returns the first that passes. */
@@ -96,13 +111,9 @@ final class RingIndex {
         int bucket = bucketOf(hash);
         for (int left = SEGMENT_BUCKETS; left > 0; left--, bucket = next(bucket)) {
             long row = buckets.read(bucket);
-            int matches = 0;
             for (int i = 0; i < ENTRIES; i++) {
-                matches |= isZero((field(row, i) >> Integer.SIZE) ^ hash) << i;
-            }
-            for (; matches != 0; matches &= matches - 1) {
-                long entry = field(row, Integer.numberOfTrailingZeros(matches));
-                if (hasLapsed(entry) == 0 && isWanted.test(start + offsetOf(entry))) {
+                long entry = field(row, i);
+                if (hashAt(row, i) == hash && hasLapsed(entry) == 0 && isWanted.test(start + offsetOf(entry))) {
                     return start + offsetOf(entry);
                 }
             }

@@ -98,7 +98,7 @@ class ReceiptRingTest {
     }
 
     private Kept finish(Key key, Kept pending, long date) {
-        ring.finish(ring.distanceOf(ring.find(key.account, key.id)), Outcome.TOO_LATE);
+        ring.finish(ring.distanceOf(ring.findPending(key.account, key.id)), Outcome.TOO_LATE);
         List<Long> numbers = new ArrayList<>(pending.numbers);
         numbers.set(0, Receipt.finished(numbers.getFirst(), Outcome.TOO_LATE));
         return new Kept(numbers, date);

@@ -122,8 +122,7 @@ final class SessionOpener {
             return;
         }
         seat.onLoaded();
-        Runnable takeOver = () -> requireNonNull(search)
-                .settle(() -> copy.sessionStore.takeOver(sessionStore -> withStore(sessionStore, this::finish)));
+        Runnable takeOver = () -> requireNonNull(search).settle(() -> takeOver(copy));
         if (!seat.hold(copy.sessionStore.heldBytes())) {
             context.turnAway(Session.SHORT_OF_MEMORY);
         } else if (logon.isDropCopy()
@@ -134,6 +133,21 @@ final class SessionOpener {
         } else {
             takeOver.run();
         }
+    }
+
+    /** After a gateway's death nothing has been written since the copy was made, which then need not be parsed again. */
+    private void takeOver(MessageStore copy) {
+        long start = copy.sessionStore.start();
+        long end = copy.sessionStore.end();
+        copy.sessionStore.takeOver(taken -> {
+            if (copy.sessionStore.equals(taken)
+                    && copy.sessionStore.start() == start
+                    && copy.sessionStore.end() == end) {
+                finish(copy);
+            } else {
+                withStore(taken, this::finish);
+            }
+        });
     }
 
     /** A new session displaces nobody, but a Logon that is refused after the takeover would have fixed where it is stored. */

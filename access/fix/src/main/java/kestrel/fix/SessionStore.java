@@ -29,6 +29,7 @@ final class SessionStore {
 
     private static final int SPARE_BYTES = 4096;
     private static final int MAX_PIECES_IN_FLIGHT = 8;
+    private static final int MAX_READS_IN_FLIGHT = 4;
     private static final long SCARCE_BYTES = 8 << 20;
 
     /** Part or all of a block, until funds has it. */
@@ -313,17 +314,29 @@ final class SessionStore {
     }
 
     private void loadRest(Consumer<@Nullable SessionStore> loaded) {
+        loadRest(new ArrayDeque<>(), loaded);
+    }
+
+    /** Each read waits for a commit, so several are on their way at once. Those in {@code asked} start at the present end. */
+    private void loadRest(
+            ArrayDeque<CompletableFuture<Answer<Decoder>>> asked, Consumer<@Nullable SessionStore> loaded) {
         if (end() == durable) {
             loaded.accept(this);
             return;
         }
-        context.then(Answer.of(remote.read(end())), answer -> {
+        for (long from = end() + (long) asked.size() * SessionStoreCall.MAX_PIECE_BYTES;
+                from < durable && asked.size() < MAX_READS_IN_FLIGHT;
+                from += SessionStoreCall.MAX_PIECE_BYTES) {
+            asked.add(Answer.of(remote.read(from)));
+        }
+        context.then(asked.remove(), answer -> {
             Decoder piece = answer.value();
-            if (piece == null) {
+            int wanted = (int) Math.min(SessionStoreCall.MAX_PIECE_BYTES, durable - end());
+            if (piece == null || piece.remaining() < wanted) {
                 loaded.accept(null);
             } else {
-                bytes.raw(piece.array(), piece.offset(), (int) Math.min(piece.remaining(), durable - end()));
-                loadRest(loaded);
+                bytes.raw(piece.array(), piece.offset(), wanted);
+                loadRest(asked, loaded);
             }
         });
     }

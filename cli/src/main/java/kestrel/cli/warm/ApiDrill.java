@@ -27,6 +27,9 @@ final class ApiDrill {
     /** Each takes a connection. */
     private static final int MAX_OUTSTANDING_POSTS = 16;
 
+    /** After a gateway's death its FIX sessions wait while their stores are loaded, so that code must be compiled too. */
+    private static final int REQUESTS_PER_MOVE = 3000;
+
     private final List<Trader> traders = new ArrayList<>();
     private final ArrayDeque<Runnable> endOfTurn = new ArrayDeque<>();
     private final long accountsEach;
@@ -34,6 +37,7 @@ final class ApiDrill {
     private static final class Trader {
         final ApiClient client;
         int room;
+        int sent;
 
         Trader(ApiKind api, ApiEndpoints entrance, ClientContext seat) {
             room = api == ApiKind.HTTP ? MAX_OUTSTANDING_POSTS : MAX_OUTSTANDING;
@@ -67,6 +71,9 @@ final class ApiDrill {
             var _ = trader.client.balances(message.request.account).whenComplete((_, _) -> trader.room++);
         } else if (trader.client.offer(message.request, 0)) {
             trader.room--;
+            if (++trader.sent % REQUESTS_PER_MOVE == 0) {
+                trader.client.moveSession();
+            }
         }
     }
 

@@ -200,12 +200,12 @@ public final class SessionStores {
     }
 
     public void read(int sessionStore, long from, long to, Encoder out) {
-        int block = NONE;
-        for (long position = from; position < to; position += Long.BYTES) {
-            if (block == NONE || position % BLOCK_BYTES == 0) {
-                block = blocks.find(sessionStore, position / BLOCK_BYTES);
-            }
-            out.i64(blocks.get(block, wordOf(position)));
+        for (long position = from; position < to; ) {
+            long block = blocks.read(blocks.find(sessionStore, position / BLOCK_BYTES));
+            do {
+                out.i64(RecordTable.field(block, wordOf(position)));
+                position += Long.BYTES;
+            } while (position < to && position % BLOCK_BYTES != 0);
         }
     }
 

@@ -93,7 +93,8 @@ public final class TrackedOrders {
         }
         if (number != NONE) {
             long counts = counters.get(0);
-            rows.set(number, FILLED_VALUE, (int) counts);
+            int free = (int) counts;
+            rows.set(number, FILLED_VALUE, free);
             counters.set(0, ((counts >>> Integer.SIZE) - 1) << Integer.SIZE | number);
             links.set(order, 0);
         }

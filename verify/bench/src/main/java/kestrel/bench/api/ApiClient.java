@@ -38,4 +38,7 @@ public interface ApiClient {
     String describe();
 
     void endSession();
+
+    /** Drops the connection and goes on through the next gateway, if its session has a stored state that must then be loaded. */
+    default void moveSession() {}
 }

@@ -154,6 +154,13 @@ final class FixClient implements ApiClient {
         hangUp();
     }
 
+    @Override
+    public void moveSession() {
+        if (loggedOn) {
+            hangUp();
+        }
+    }
+
     private void tick() {
         long silentNanos = System.nanoTime() - heardNanos;
         if (channel == null) {

@@ -313,9 +313,10 @@ final class Reporter {
         firstResult = false;
         continued = false;
         Request stop = events.request;
-        ofRequester(Event.TRIGGERED, stop.clientOrderId).order = OrderState.ofNew(stop);
+        OrderState state = OrderState.ofNew(stop);
+        ofRequester(Event.TRIGGERED, stop.clientOrderId).order = state;
         report.price = stop.price;
-        report.quantity = stop.quantity;
+        report.quantity = state.open();
         listener.onReport(report);
     }
 

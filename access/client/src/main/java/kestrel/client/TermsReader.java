@@ -23,6 +23,7 @@ public final class TermsReader {
     public enum Part {
         PRICE(Reason.BAD_PRICE, Reason.OFF_TICK),
         STOP_PRICE(Reason.BAD_PRICE, Reason.OFF_TICK),
+        STOP_LIMIT_PRICE(Reason.BAD_PRICE, Reason.OFF_TICK),
         QUANTITY(Reason.BAD_QUANTITY, Reason.OFF_LOT),
         MAX_SPEND(Reason.BAD_AMOUNT, Reason.BAD_AMOUNT),
         /** Of a protect, in place of its quantity. */
@@ -74,10 +75,15 @@ public final class TermsReader {
             return readProtect(request, stated, markets, pair);
         }
         boolean movesStop = request.action == Action.REPLACE && stated.has(Part.STOP_PRICE);
-        if (request.isStop() || movesStop) {
+        if (request.isStop() || request.isOco() || movesStop) {
             request.withStop(count(stated, Part.STOP_PRICE, pair == null ? null : markets.tickSize(pair.id())));
         } else if (stated.has(Part.STOP_PRICE) && pair != null) {
             fault = Reason.BAD_PRICE;
+        }
+        if (stated.has(Part.STOP_LIMIT_PRICE)) {
+            request.with(
+                    OrderField.STOP_LIMIT_PRICE,
+                    count(stated, Part.STOP_LIMIT_PRICE, pair == null ? null : markets.tickSize(pair.id())));
         }
         if (!(request.market || movesStop) || stated.has(Part.PRICE)) {
             request.price = count(stated, Part.PRICE, pair == null ? null : markets.tickSize(pair.id()));
@@ -89,7 +95,8 @@ public final class TermsReader {
         request.quantity =
                 byAmount ? 0 : count(stated, Part.QUANTITY, pair == null ? null : markets.lotSize(pair.id()));
         if (stated.has(Part.MAX_SPEND)) {
-            request.maxSpend = count(stated, Part.MAX_SPEND, pair == null ? null : markets.unitSize(pair.quote()));
+            long units = count(stated, Part.MAX_SPEND, pair == null ? null : markets.unitSize(pair.quote()));
+            request.with(OrderField.OCO_MAX_SPEND, request.isOco() ? units : 0).maxSpend = request.isOco() ? 0 : units;
         }
         if (fault == null && pair != null) {
             fault = TermsCheck.faultInTerms(request, pair);
@@ -154,11 +161,20 @@ public final class TermsReader {
             return Words.of(Objects.requireNonNull(faultyPart)) + " must be a positive multiple of "
                     + faultyStep.size().toPlainString();
         }
+        if (request.isOco()) {
+            return switch (reason) {
+                case BAD_PRICE -> "an oco sell has a stop_price below its price, and a buy one above";
+                case BAD_TIF -> "an oco is gtc";
+                default -> "an oco buy has either a stop_limit_price or a max_spend, and a sell has no max_spend";
+            };
+        }
         return switch (reason) {
             case BAD_PRICE ->
                 stated.has(Part.STOP_PRICE) && !request.isStop()
-                        ? "only a stop has a stop_price"
-                        : "a market order has no price";
+                        ? "only a stop or an oco has a stop_price"
+                        : stated.has(Part.STOP_LIMIT_PRICE)
+                                ? "only an oco has a stop_limit_price"
+                                : "a market order has no price";
             case BAD_TIME -> "a protect has a window of 1 to " + Quotes.MAX_WINDOW_MILLIS + " ms";
             case BAD_QUANTITY -> "a protect has a quantity or a value, and not both";
             case BAD_TIF -> "a market order is ioc";

@@ -15,6 +15,7 @@ import kestrel.client.Step;
 import kestrel.client.TextBuffer;
 import kestrel.fix.StoreReader.Baseline;
 import kestrel.fix.wire.Wire;
+import kestrel.protocol.Conditions;
 import kestrel.protocol.Decoder;
 import kestrel.protocol.Detail;
 import kestrel.protocol.Encoder;
@@ -61,6 +62,9 @@ final class Execution {
 
     /** Added to the stored side for {@link #hasPublicId}. A gateway of 0.6.0 cannot load it. */
     private static final int HAS_PUBLIC_ID = 4;
+
+    /** Added to the stored side when the order's {@link Conditions} follow its numbers. */
+    private static final int HAS_CONDITIONS = 8;
 
     /** Short reports store their reasons as differences from this. */
     private static final String USUAL_REASON = "cancelled";
@@ -208,7 +212,10 @@ final class Execution {
                 .varint(orderId)
                 .varint(pair)
                 .varint(pairSeq)
-                .u8(side.ordinal() | (hasPublicId ? HAS_PUBLIC_ID : 0) | (keptPublicId == 0 ? 0 : KEPT_PLACE));
+                .u8(side.ordinal()
+                        | (hasPublicId ? HAS_PUBLIC_ID : 0)
+                        | (keptPublicId == 0 ? 0 : KEPT_PLACE)
+                        | (order.conditions().needOwnRecord() ? HAS_CONDITIONS : 0));
         if (keptPublicId != 0) {
             out.signed(keptPublicId);
         }
@@ -223,6 +230,9 @@ final class Execution {
         }
         writeText(order.label(), baseline == null ? null : baseline.label(), out);
         out.varint(order.price()).varint(order.total()).varint(order.filled()).varint(order.valueOrStopPrice());
+        if (order.conditions().needOwnRecord()) {
+            order.conditions().write(out);
+        }
         writeText(origClOrdId, baseline == null ? null : order.label(), out);
         writeText(reason, baseline == null ? null : USUAL_REASON, out);
         switch (type) {
@@ -270,6 +280,9 @@ final class Execution {
         firstTrade = (storedStatus & TRADED) == 0 ? 0 : in.varint();
         String label = readText(baseline == null ? null : baseline.label(), in);
         order = OrderState.stored(label, in.varint(), in.varint(), in.varint(), in.varint());
+        if ((storedSide & HAS_CONDITIONS) != 0) {
+            order = order.with(Conditions.read(in));
+        }
         origClOrdId = readText(baseline == null ? null : label, in);
         reason = readText(baseline == null ? null : USUAL_REASON, in);
         switch (type) {
@@ -327,8 +340,7 @@ final class Execution {
                 .put(FIX44Tags.Side, code(side));
         // An order that was placed in a gap may end before its terms are known.
         if (order.total() != 0) {
-            wire.put(FIX44Tags.OrderQty, order.total(), lot)
-                    .put(FIX44Tags.OrdType, Terms.codeOf(OrderType.of(order.price() == 0, order.waits())));
+            wire.put(FIX44Tags.OrderQty, order.total(), lot).put(FIX44Tags.OrdType, Terms.codeOf(order.type()));
         } else if (type == ExecTypeValues.New) {
             // A buy by amount locks exactly that amount.
             wire.put(FIX44Tags.CashOrderQty, locked, markets.unitSize(market.quote()))
@@ -337,7 +349,7 @@ final class Execution {
         if (order.price() != 0) {
             wire.put(FIX44Tags.Price, order.price(), tick);
         }
-        if (order.waits()) {
+        if (order.stopPrice() != 0) {
             wire.put(FIX44Tags.StopPx, order.stopPrice(), tick);
         }
         boolean ended = status == OrdStatusValues.Canceled
@@ -363,10 +375,8 @@ final class Execution {
         if (text.size() > 0) {
             wire.put(FIX44Tags.Text, text);
         }
-        if (flags >> DETAIL_SHIFT != 0) {
-            // Firms compare Text with the outcome, and a stock engine rejects a tag of our own.
-            String detail = "detail=" + Words.of(Detail.values()[(flags >> DETAIL_SHIFT) - 1]);
-            wire.put(FIX44Tags.EncodedTextLen, (long) detail.length()).put(FIX44Tags.EncodedText, detail);
+        if (flags >> DETAIL_SHIFT != 0 || order.conditions().stopLimitPrice() != 0) {
+            renderDetails(wire, tick);
         }
         if ((flags & IN_UNCROSS) != 0) {
             wire.put(FIX44Tags.TradingSessionSubID, "auction");
@@ -388,6 +398,19 @@ final class Execution {
             case ExecTypeValues.Rejected -> wire.put(FIX44Tags.OrdRejReason, (long) OrdRejReasonValues.DuplicateOrder);
             default -> {}
         }
+    }
+
+    /** They go in EncodedText, since firms compare Text with the outcome, and a stock engine rejects a tag of our own. */
+    private void renderDetails(Wire wire, Step tick) {
+        TextBuffer details = new TextBuffer(64);
+        if (flags >> DETAIL_SHIFT != 0) {
+            details.ascii("detail=").ascii(Words.of(Detail.values()[(flags >> DETAIL_SHIFT) - 1]));
+        }
+        if (order.conditions().stopLimitPrice() != 0) {
+            details.ascii(details.size() == 0 ? "stop_limit_price=" : " stop_limit_price=")
+                    .multiple(order.conditions().stopLimitPrice(), tick);
+        }
+        wire.put(FIX44Tags.EncodedTextLen, (long) details.size()).put(FIX44Tags.EncodedText, details);
     }
 
     /** As a negative exchange fee, since it is in another currency than the commission. */

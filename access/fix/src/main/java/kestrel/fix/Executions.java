@@ -57,7 +57,7 @@ final class Executions {
         return label.equals(state.label())
                 ? state
                 : new OrderState(
-                        label, state.price(), state.total(), state.filled(), state.filledValue(), state.stopPrice());
+                        label, state.price(), state.total(), state.filled(), state.filledValue(), state.conditions());
     }
 
     void onEvent(Report event) {
@@ -260,7 +260,7 @@ final class Executions {
         long lots = lotsOf(event);
         long value = after.filledValue() == Long.MAX_VALUE ? 0 : Math.max(0, after.filledValue() - lots * event.price);
         OrderState state = new OrderState(
-                after.label(), after.price(), after.total(), after.filled() - lots, value, after.stopPrice());
+                after.label(), after.price(), after.total(), after.filled() - lots, value, after.conditions());
         execution.start(ExecTypeValues.Replaced, event.account, event.clientOrderId, pair, side, state);
         execution.origClOrdId = before;
         execution.locked = replace.locked;

@@ -246,7 +246,11 @@ final class StatusRequests {
     private OrderState notBefore(OrderState state, Report event) {
         int row = store.orders.find(event.account, event.clientOrderId, event.pair);
         OrderState told = row != NONE ? store.orders.state(row) : event.order;
-        return told == null || told.filled() < state.filled() ? state : told;
+        if (told == null || told.filled() < state.filled()) {
+            return state;
+        }
+        // A row has no room for an oco's conditions, but each of its events has them.
+        return event.order == null ? told : told.with(event.order.conditions());
     }
 
     /** One at a time, since an answer can take a good part of the session store. */

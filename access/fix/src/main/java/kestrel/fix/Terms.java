@@ -39,6 +39,7 @@ final class Terms {
             return switch (part) {
                 case PRICE -> FIX44Tags.Price;
                 case STOP_PRICE -> FIX44Tags.StopPx;
+                case STOP_LIMIT_PRICE -> Kestrel.STOP_LIMIT_PRICE;
                 case QUANTITY -> FIX44Tags.OrderQty;
                 case VALUE -> Kestrel.PROTECTION_VALUE;
                 case MAX_SPEND -> FIX44Tags.CashOrderQty;
@@ -50,9 +51,8 @@ final class Terms {
 
     static void readOrder(Fields message, Ticket ticket, Markets markets, Request order) {
         requireBaseCurrency(message, ticket, markets);
-        OrderType type = typeOf(message.choice(FIX44Tags.OrdType, "1234"));
+        OrderType type = typeOf(message, "1234");
         boolean market = type.isMarket();
-        requireOnlyIf(type.isStop(), message, FIX44Tags.StopPx);
         char time = message.has(FIX44Tags.TimeInForce)
                 ? message.choice(FIX44Tags.TimeInForce, type == OrderType.MARKET ? "01346" : "1346")
                 : market ? '3' : '1';
@@ -77,8 +77,7 @@ final class Terms {
     /** What a replace says of its order's side and expiry goes to funds, which compares it, and cannot change it. */
     static void readReplace(Fields message, Ticket ticket, Markets markets, Request replace) {
         requireBaseCurrency(message, ticket, markets);
-        OrderType type = typeOf(message.choice(FIX44Tags.OrdType, "234"));
-        requireOnlyIf(type.isStop(), message, FIX44Tags.StopPx);
+        OrderType type = typeOf(message, "234");
         requireOnlyIf(!type.isMarket(), message, FIX44Tags.Price);
         char time = message.has(FIX44Tags.TimeInForce)
                 ? message.choice(FIX44Tags.TimeInForce, "16")
@@ -121,14 +120,21 @@ final class Terms {
     static char codeOf(OrderType type) {
         return switch (type) {
             case MARKET -> '1';
-            case LIMIT -> '2';
+            case LIMIT, OCO -> '2';
             case STOP_MARKET -> '3';
             case STOP_LIMIT -> '4';
         };
     }
 
-    private static OrderType typeOf(char code) {
-        return OrderType.of(code == '1' || code == '3', code >= '3');
+    private static OrderType typeOf(Fields message, String codes) {
+        boolean isOco = message.has(Kestrel.OCO) && message.choice(Kestrel.OCO, "YN") == 'Y';
+        char code = message.choice(FIX44Tags.OrdType, isOco ? "2" : codes);
+        OrderType type = isOco ? OrderType.OCO : OrderType.of(code == '1' || code == '3', code >= '3');
+        requireOnlyIf(isOco || type.isStop(), message, FIX44Tags.StopPx);
+        if (!isOco) {
+            requireOnlyIf(false, message, Kestrel.STOP_LIMIT_PRICE);
+        }
+        return type;
     }
 
     private static void requireOnlyIf(boolean applies, Fields message, int tag) {

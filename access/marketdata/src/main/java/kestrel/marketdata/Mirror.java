@@ -127,6 +127,9 @@ final class Mirror {
             LaneRecord kind = result.next();
             if (kind == LaneRecord.REQUEST && result.pairSeq != 0) {
                 onRequest();
+                if (result.request.isOco() && result.request.isTriggered()) {
+                    remove(orders.find(result.request.account, result.request.clientOrderId));
+                }
             } else if (kind == LaneRecord.TRADE) {
                 onTrade(stamp);
             } else if (kind == LaneRecord.PHASE) {

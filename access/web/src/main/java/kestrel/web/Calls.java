@@ -18,7 +18,6 @@ import kestrel.protocol.Breaker;
 import kestrel.protocol.ClosedOrder;
 import kestrel.protocol.History;
 import kestrel.protocol.Key;
-import kestrel.protocol.OrderState;
 import kestrel.protocol.Pair;
 import kestrel.protocol.Phase;
 import kestrel.protocol.Request;
@@ -206,12 +205,7 @@ final class Calls {
                         .word("side", order.side())
                         .word("reason", order.outcome());
                 if (order.hasTerms()) {
-                    Reports.writeOrder(
-                            new OrderState(
-                                    order.label(), order.price(), order.total(), order.filled(), 0, order.stopPrice()),
-                            order.pair(),
-                            markets,
-                            out);
+                    Reports.writeOrder(order.state(), order.pair(), markets, out);
                 }
                 Reports.writeMaxSpend(order.pair(), order.maxSpend(), markets, out);
                 out.endObject();

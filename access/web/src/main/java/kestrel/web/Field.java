@@ -23,6 +23,7 @@ enum Field {
     TIF(TimeInForce.values()),
     PRICE,
     STOP_PRICE,
+    STOP_LIMIT_PRICE,
     QUANTITY,
     MAX_SPEND,
     TARGET_CLIENT_ORDER_ID,

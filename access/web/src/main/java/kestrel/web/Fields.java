@@ -282,6 +282,7 @@ final class Fields implements TermsReader.Stated {
         return switch (part) {
             case PRICE -> Field.PRICE;
             case STOP_PRICE -> Field.STOP_PRICE;
+            case STOP_LIMIT_PRICE -> Field.STOP_LIMIT_PRICE;
             case QUANTITY -> Field.QUANTITY;
             case VALUE -> Field.VALUE;
             case MAX_SPEND -> Field.MAX_SPEND;

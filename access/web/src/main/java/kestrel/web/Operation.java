@@ -25,6 +25,7 @@ import static kestrel.web.Field.RESENT;
 import static kestrel.web.Field.SELF_TRADE;
 import static kestrel.web.Field.SIDE;
 import static kestrel.web.Field.SINCE;
+import static kestrel.web.Field.STOP_LIMIT_PRICE;
 import static kestrel.web.Field.STOP_PRICE;
 import static kestrel.web.Field.TARGET_CLIENT_ORDER_ID;
 import static kestrel.web.Field.TIF;
@@ -54,6 +55,7 @@ enum Operation {
                     TIF,
                     PRICE,
                     STOP_PRICE,
+                    STOP_LIMIT_PRICE,
                     MAX_SPEND,
                     LABEL,
                     VALID_UNTIL,
@@ -66,7 +68,7 @@ enum Operation {
             "POST",
             "/v1/replaces",
             mask(ACCOUNT, CLIENT_ORDER_ID, PAIR, TARGET_CLIENT_ORDER_ID, QUANTITY),
-            mask(PRICE, STOP_PRICE, LABEL, VALID_UNTIL, RESENT, FIRST_SENT)),
+            mask(PRICE, STOP_PRICE, STOP_LIMIT_PRICE, LABEL, VALID_UNTIL, RESENT, FIRST_SENT)),
     QUOTE(
             "POST",
             "/v1/quotes",

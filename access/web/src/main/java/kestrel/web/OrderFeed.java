@@ -125,10 +125,6 @@ record OrderFeed(List<Piece> pieces, String cursor, boolean hasMore) implements 
             }
             case DONE -> out.word("reason", Objects.requireNonNull(event.outcome));
         }
-        if (event.kind == OrderEvent.Kind.WAITING) {
-            Reports.writeStopPrice(
-                    event.pair, Objects.requireNonNull(event.order).stopPrice(), markets, out);
-        }
         if (event.publicId != 0) {
             out.number("public_id", event.publicId);
         }

@@ -6,6 +6,7 @@ import kestrel.client.Gap;
 import kestrel.client.Markets;
 import kestrel.client.Report;
 import kestrel.protocol.Action;
+import kestrel.protocol.Conditions;
 import kestrel.protocol.OrderState;
 import kestrel.protocol.Pair;
 import kestrel.protocol.Reason;
@@ -151,7 +152,7 @@ final class Reports {
         if (!request.isByAmount()) {
             writeTerms(pair, request.price, request.quantity, markets, out);
         }
-        writeStopPrice(pair, request.stopPrice(), markets, out);
+        writeConditions(pair, request.conditions(), markets, out);
         writeMaxSpend(pair, request.maxSpend, markets, out);
     }
 
@@ -161,10 +162,14 @@ final class Reports {
         }
     }
 
-    static void writeStopPrice(int pair, long ticks, Markets markets, Json out) {
-        if (ticks != 0) {
-            out.amount("stop_price", ticks, markets.tickSize(pair));
+    private static void writeConditions(int pair, Conditions conditions, Markets markets, Json out) {
+        if (conditions.stopPrice() != 0) {
+            out.amount("stop_price", conditions.stopPrice(), markets.tickSize(pair));
         }
+        if (conditions.stopLimitPrice() != 0) {
+            out.amount("stop_limit_price", conditions.stopLimitPrice(), markets.tickSize(pair));
+        }
+        writeMaxSpend(pair, conditions.maxSpend(), markets, out);
     }
 
     private static @Nullable Reason reasonOf(Report report) {
@@ -273,7 +278,9 @@ final class Reports {
             out.amount("total", order.total(), markets.lotSize(pair));
         }
         out.amount("filled", order.filled(), markets.lotSize(pair));
-        writeStopPrice(pair, order.stopPrice(), markets, out);
+        if (!order.conditions().isNone()) {
+            writeConditions(pair, order.conditions(), markets, out.word("type", order.type()));
+        }
         writeLabel(order.label(), out);
     }
 

@@ -1,10 +1,12 @@
 package kestrel.protocol;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
+import java.util.stream.Collectors;
 
 /**
  * More fields for each row of a list, at the end of its message. A client of an earlier release leaves it unread, whereas a wider
@@ -31,7 +33,7 @@ public final class Appendix {
 
     public static <T> List<T> readMore(List<T> rows, BiFunction<T, Decoder, T> withMore, Decoder in) {
         return in.hasRemaining()
-                ? rows.stream().map(row -> withMore.apply(row, in)).toList()
+                ? rows.stream().map(row -> withMore.apply(row, in)).collect(Collectors.toCollection(ArrayList::new))
                 : rows;
     }
 }

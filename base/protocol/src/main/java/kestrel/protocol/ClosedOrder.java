@@ -8,7 +8,7 @@ import java.util.List;
  * @param timeMicros when it ended
  * @param price in ticks; zero for a market order
  * @param total in lots, including what filled. Zero for a buy by amount, and unless it {@link #hasTerms}
- * @param stopPrice in ticks, of a stop that never entered its book; otherwise zero
+ * @param conditions of a stop or an {@code oco} that was never triggered
  * @param maxSpend in units of the quote asset, of a buy by amount; otherwise zero
  */
 public record ClosedOrder(
@@ -21,7 +21,7 @@ public record ClosedOrder(
         long filled,
         Outcome outcome,
         String label,
-        long stopPrice,
+        Conditions conditions,
         long maxSpend) {
     public static ClosedOrder read(Decoder in) {
         return new ClosedOrder(
@@ -34,13 +34,18 @@ public record ClosedOrder(
                 in.varint(),
                 in.openCode(Outcome.values()),
                 RequestOptions.readLabel(in),
-                0,
+                Conditions.NONE,
                 0);
     }
 
     /** Whether its terms were found. If not, it is not known what filled either. */
     public boolean hasTerms() {
         return total > 0 || maxSpend > 0;
+    }
+
+    /** Without the value of its fills. */
+    public OrderState state() {
+        return new OrderState(label, price, total, filled, 0, conditions);
     }
 
     /** Leaves out what goes in the {@link Appendix}. */
@@ -52,8 +57,11 @@ public record ClosedOrder(
     public static void writeAppendix(List<ClosedOrder> rows, Encoder out) {
         Appendix.write(
                 rows,
-                row -> row.stopPrice != 0 || row.maxSpend != 0,
-                (row, to) -> to.varint(row.stopPrice).varint(row.maxSpend),
+                row -> !row.conditions.isNone() || row.maxSpend != 0,
+                (row, to) -> {
+                    row.conditions.write(to);
+                    to.varint(row.maxSpend);
+                },
                 out);
     }
 
@@ -73,6 +81,16 @@ public record ClosedOrder(
 
     private ClosedOrder withAppendix(Decoder in) {
         return new ClosedOrder(
-                timeMicros, clientOrderId, pair, side, price, total, filled, outcome, label, in.varint(), in.varint());
+                timeMicros,
+                clientOrderId,
+                pair,
+                side,
+                price,
+                total,
+                filled,
+                outcome,
+                label,
+                Conditions.read(in),
+                in.varint());
     }
 }

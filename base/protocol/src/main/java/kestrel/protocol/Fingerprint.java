@@ -22,8 +22,10 @@ public final class Fingerprint {
         if (request.action == Action.REPLACE && rules.includes(Rulebook.V0_6_0)) {
             hash = mix(hash, request.tif.ordinal());
         }
-        if (request.isStop()) {
-            hash = mix(hash, request.stopPrice());
+        Conditions terms = request.conditions();
+        if (!terms.isNone()) {
+            hash = mix(mix(hash, terms.stopPrice()), terms.isOco() ? 1 : 0);
+            hash = mix(mix(hash, terms.stopLimitPrice()), terms.maxSpend());
         }
         if (request.isOfLadder()) {
             hash = mix(mix(hash, request.get(OrderField.WINDOW_MILLIS)), request.get(OrderField.BY_VALUE));

@@ -42,7 +42,16 @@ public enum OrderField implements Field {
      * On a request whose decimals do not fit its pair's grid: the low half of its {@link Fingerprint} on each earlier grid of the
      * pair. Funds so knows a resend of what was first sent before a relisting.
      */
-    EARLIER_FINGERPRINTS(Part.IDENTITY, Rulebook.V0_7, true);
+    EARLIER_FINGERPRINTS(Part.IDENTITY, Rulebook.V0_7, true),
+
+    /** On an order of the type {@link OrderType#OCO}. This and the next two are among its {@link Conditions}. */
+    OCO(Part.TERMS, Rulebook.V0_7),
+    STOP_LIMIT_PRICE(Part.TERMS, Rulebook.V0_7),
+    OCO_MAX_SPEND(Part.TERMS, Rulebook.V0_7),
+
+    /** On an {@code oco} that enters again: what it has filled so far, and the value of that. Only its shard sets them. */
+    FILLED_LOTS(Part.DECISION, Rulebook.V0_7),
+    FILLED_VALUE(Part.DECISION, Rulebook.V0_7);
 
     /** Who sets a field, and how far it goes. */
     public enum Part {
@@ -102,7 +111,8 @@ public enum OrderField implements Field {
         return switch (this) {
             case LADDER, QUOTE_NUMBER, QUOTE_OUTCOME, ID_APART -> action == Action.QUOTE;
             case WINDOW_MILLIS, BY_VALUE -> action == Action.PROTECT;
-            case STOP_PRICE -> action == Action.NEW || action == Action.REPLACE;
+            case STOP_PRICE, STOP_LIMIT_PRICE -> action == Action.NEW || action == Action.REPLACE;
+            case OCO, OCO_MAX_SPEND -> action == Action.NEW;
             default -> true;
         };
     }

@@ -8,10 +8,10 @@ package kestrel.protocol;
  * @param total in lots, including what has filled. Zero for a buy by amount
  * @param filledValue the sum of ticks times lots over its fills, which stops at the largest long. Zero if the order is not
  *     {@linkplain Request#isTracked tracked} and had a fill under a release before 0.6.0
- * @param stopPrice in ticks, of a stop that has yet to enter its book; otherwise zero. Such an order has no fills, so it is written in
+ * @param conditions of a stop or an {@code oco} that has not been triggered. A stop has no fills until then, so its price is written in
  *     place of their value
  */
-public record OrderState(String label, long price, long total, long filled, long filledValue, long stopPrice) {
+public record OrderState(String label, long price, long total, long filled, long filledValue, Conditions conditions) {
     /** Nothing has filled, and nothing else is known. */
     public static final OrderState NONE = new OrderState("", 0, 0, 0, 0);
 
@@ -22,18 +22,32 @@ public record OrderState(String label, long price, long total, long filled, long
     public static final int OF_MAKER = OF_REQUESTER | 1 << 5;
 
     public OrderState(String label, long price, long total, long filled, long filledValue) {
-        this(label, price, total, filled, filledValue, 0);
+        this(label, price, total, filled, filledValue, Conditions.NONE);
     }
 
-    /** Of an order that has had no event. */
+    /** Of an order as it arrives, or is triggered. */
     public static OrderState ofNew(Request order) {
         return new OrderState(
                 order.label().toString(),
                 order.price,
                 order.quantity,
-                0,
-                0,
-                order.isTriggered() ? 0 : order.stopPrice());
+                order.get(OrderField.FILLED_LOTS),
+                order.get(OrderField.FILLED_VALUE),
+                order.isTriggered() ? Conditions.NONE : order.conditions());
+    }
+
+    public OrderState with(Conditions next) {
+        return new OrderState(label, price, total, filled, filledValue, next);
+    }
+
+    /** In ticks, or zero. */
+    public long stopPrice() {
+        return conditions.stopPrice();
+    }
+
+    /** An order that has been triggered is a limit or a market order. */
+    public OrderType type() {
+        return conditions.isOco() ? OrderType.OCO : OrderType.of(price == 0, waits());
     }
 
     /** In lots. A buy by amount has none, since it is not known how many it will get. */
@@ -42,7 +56,7 @@ public record OrderState(String label, long price, long total, long filled, long
     }
 
     public boolean waits() {
-        return stopPrice != 0;
+        return conditions.waits();
     }
 
     public static long addValue(long filledValue, long price, long lots) {
@@ -60,6 +74,7 @@ public record OrderState(String label, long price, long total, long filled, long
         return filled > 0 && filledValue == 0 ? 0 : addValue(filledValue, price, lots);
     }
 
+    /** Leaves out conditions that {@link Conditions#needOwnRecord}. */
     public void write(Encoder out) {
         write(label, price, total, filled, valueOrStopPrice(), out);
     }
@@ -83,11 +98,17 @@ public record OrderState(String label, long price, long total, long filled, long
 
     /** From four numbers, of which the last is {@link #valueOrStopPrice}. */
     public static OrderState stored(String label, long price, long total, long filled, long last) {
-        return new OrderState(label, price, total, filled, filled == 0 ? 0 : last, filled == 0 ? last : 0);
+        return new OrderState(
+                label,
+                price,
+                total,
+                filled,
+                filled == 0 ? 0 : last,
+                filled == 0 ? Conditions.ofStop(last) : Conditions.NONE);
     }
 
     /** No order has both, so they are stored as one. */
     public long valueOrStopPrice() {
-        return filled == 0 ? stopPrice : filledValue;
+        return waits() ? stopPrice() : filledValue;
     }
 }

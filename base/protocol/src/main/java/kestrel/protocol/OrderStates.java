@@ -14,12 +14,22 @@ public final class OrderStates {
 
     static final int TARGETS_NAME = 0x7F;
 
+    /** Likewise: the state's {@link Conditions} come first. */
+    static final int WITH_CONDITIONS = 0x7D;
+
+    /** Of the next state, if they came in a record of their own. */
+    private @Nullable Conditions nextConditions;
+
     private String lastLabel = "";
     private boolean skipsLabels;
 
     /** For a reader that needs none. Every state then has an empty one. */
     public void skipLabels() {
         skipsLabels = true;
+    }
+
+    public void readConditionsOfNext(Decoder in) {
+        nextConditions = Conditions.read(in);
     }
 
     /** Takes any states that come next, and returns the first byte of the record that they belong to. */
@@ -43,7 +53,11 @@ public final class OrderStates {
     /** A label is mostly the last state's, and need not be made again. */
     private OrderState read(Decoder in, Request cause) {
         int first = in.hasRemaining() ? in.array()[in.offset()] : 0;
-        if (first == OWN_LABEL || first == TARGETS_NAME) {
+        if (first == WITH_CONDITIONS) {
+            in.skip(1);
+            readConditionsOfNext(in);
+            return read(in, cause);
+        } else if (first == OWN_LABEL || first == TARGETS_NAME) {
             in.skip(1);
             Label label = first == OWN_LABEL ? cause.label() : cause.targetName();
             lastLabel = skipsLabels || label.is(lastLabel) ? lastLabel : label.toString();
@@ -52,6 +66,11 @@ public final class OrderStates {
         } else if (!in.skipsText(lastLabel)) {
             lastLabel = RequestOptions.readLabel(in);
         }
-        return OrderState.readAfter(lastLabel, in);
+        OrderState state = OrderState.readAfter(lastLabel, in);
+        if (nextConditions != null) {
+            state = state.with(nextConditions);
+            nextConditions = null;
+        }
+        return state;
     }
 }

@@ -5,7 +5,9 @@ public enum OrderType {
     LIMIT,
     MARKET,
     STOP_LIMIT,
-    STOP_MARKET;
+    STOP_MARKET,
+    /** One cancels the other: it rests at its price, and enters again once a trade reaches its stop price. */
+    OCO;
 
     public static OrderType of(boolean market, boolean stop) {
         return stop ? (market ? STOP_MARKET : STOP_LIMIT) : market ? MARKET : LIMIT;

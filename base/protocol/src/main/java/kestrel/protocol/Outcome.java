@@ -24,6 +24,7 @@ public enum Outcome {
     /** A quote that was on its way when its account's protection tripped. It has had no effect. */
     PROTECTION_TRIPPED,
     // A quote that has failed for the Reason of the same name, and so has pulled its account's ladder.
+    /** Also of a replace that would leave an {@code oco} with its stop price on the wrong side of its price. */
     BAD_PRICE,
     BAD_QUANTITY,
     OFF_TICK,
@@ -40,7 +41,7 @@ public enum Outcome {
     RATE_LIMITED,
     /** The pair's last trade has already reached the stop price. */
     WOULD_TRIGGER,
-    /** A replace has a stop price for an order on the book, a price for a stop market order, or none for a stop limit order. */
+    /** A replace has a price that its order's type lacks, or lacks the limit that its order has. */
     WRONG_TYPE,
     // An order or a quote that was on its way when its pair ended.
     PAIR_DELISTED,

@@ -93,7 +93,7 @@ public final class Request {
     /** An order whose amounts have yet to be set. */
     public Request ofType(long account, long id, int pair, Side side, OrderType type, TimeInForce tif) {
         limit(account, id, pair, side, tif, 0, 0).market = type.isMarket();
-        return type.isStop() ? withStop(0) : this;
+        return type == OrderType.OCO ? orStopMarket(0, 0) : type.isStop() ? withStop(0) : this;
     }
 
     public Request cancel(long account, long id, int pair, long target) {
@@ -149,6 +149,41 @@ public final class Request {
         return with(OrderField.STOP_PRICE, ticks > 0 ? ticks : -1);
     }
 
+    /**
+     * Makes a {@code gtc} limit order an {@code oco}. Once a trade reaches the stop price, what is still open enters again as a market order.
+     *
+     * @param mostUnits for a buy, the most that all its fills together may cost. Zero for a sell
+     */
+    public Request orStopMarket(long stopTicks, long mostUnits) {
+        return withStop(stopTicks).with(OrderField.OCO, 1).with(OrderField.OCO_MAX_SPEND, mostUnits);
+    }
+
+    /** As {@link #orStopMarket}, but it enters again with a limit. */
+    public Request orStopLimit(long stopTicks, long limitTicks) {
+        return orStopMarket(stopTicks, 0).withStopLimit(limitTicks);
+    }
+
+    /** For a replace of an {@code oco} that has such a price. One that is not positive gets the request rejected. */
+    public Request withStopLimit(long ticks) {
+        return with(OrderField.STOP_LIMIT_PRICE, ticks > 0 ? ticks : -1);
+    }
+
+    /** Sets all of them as they are, valid or not. */
+    public Request with(Conditions all) {
+        return with(OrderField.STOP_PRICE, all.stopPrice())
+                .with(OrderField.OCO, all.isOco() ? 1 : 0)
+                .with(OrderField.STOP_LIMIT_PRICE, all.stopLimitPrice())
+                .with(OrderField.OCO_MAX_SPEND, all.maxSpend());
+    }
+
+    /** As they were sent. An order that {@link #isTriggered} still has them here. */
+    public Conditions conditions() {
+        if (!has(OptionValues.FIELDS)) {
+            return Conditions.NONE;
+        }
+        return new Conditions(stopPrice(), isOco(), get(OrderField.STOP_LIMIT_PRICE), get(OrderField.OCO_MAX_SPEND));
+    }
+
     /** Makes a stop into the order that its shard enters. */
     public Request trigger() {
         number = 0;
@@ -157,11 +192,11 @@ public final class Request {
 
     /** Call it after the method that sets the terms, which clears the options. The terms that are among the fields stay. */
     public Request with(RequestOptions wanted) {
-        long stopPrice = stopPrice();
+        Conditions conditions = conditions();
         withFields(isOfLadder() && wanted.fields().isEmpty() ? fields() : wanted.fields());
         mark(OptionValues.ONCE, wanted.once()).withLabel(wanted.label()).withSelfTrade(wanted.selfTrade());
         withValidUntil(wanted.validUntil()).withExpiry(wanted.expiresAt());
-        return stopPrice == 0 ? this : withStop(stopPrice);
+        return conditions.isNone() ? this : with(conditions);
     }
 
     /** Makes an object of them. The methods below read and set each without allocating, and {@link RequestOptions} explains them. */
@@ -181,7 +216,7 @@ public final class Request {
 
     /** Whether such an order has an {@link OrderState} in its reports, and its fills kept by funds. */
     public boolean isTracked() {
-        return has(OptionValues.ONCE | OptionValues.LABEL);
+        return has(OptionValues.ONCE | OptionValues.LABEL) || isOco();
     }
 
     public boolean once() {
@@ -359,12 +394,21 @@ public final class Request {
         return get(OrderField.STOP_PRICE);
     }
 
-    /** Whether it is a stop, or a replace that gives a stop price. */
+    /** Whether it is a stop, or a replace that gives a stop price. An {@code oco} is neither. */
     public boolean isStop() {
-        return stopPrice() != 0;
+        return stopPrice() != 0 && !isOco();
     }
 
-    /** Whether it is a stop that enters its book. It was accepted earlier. */
+    public boolean isOco() {
+        return get(OrderField.OCO) != 0;
+    }
+
+    /** What an order must lock as it is placed, unless it is a market buy. */
+    public long lockOn(Pair terms) {
+        return isOco() ? conditions().lock(terms, side, price, quantity, 0) : terms.paid(side, price, quantity);
+    }
+
+    /** Whether it is a stop that enters its book, or an {@code oco} that enters again. It was accepted earlier. */
     public boolean isTriggered() {
         return get(OrderField.TRIGGERED) != 0;
     }
@@ -375,7 +419,7 @@ public final class Request {
     }
 
     public OrderType type() {
-        return OrderType.of(market, isStop());
+        return isOco() ? OrderType.OCO : OrderType.of(market, isStop());
     }
 
     /** For an order: whether it can outlast its own request, on the book or as a stop. */
@@ -526,7 +570,7 @@ public final class Request {
                         side,
                         tif,
                         (market ? " market" : "")
-                                + (isStop() ? " stop=" + stopPrice() : "")
+                                + (conditions().isNone() ? "" : " " + conditions())
                                 + (isTriggered() ? " triggered" : ""),
                         price,
                         quantity,

@@ -165,7 +165,7 @@ public final class ResultWriter {
 
     /** Goes before an event of the request's order, if that is tracked. */
     public void orderState(OrderState state) {
-        out.u8(OrderState.OF_REQUESTER);
+        startState(OrderState.OF_REQUESTER, state);
         boolean mayRefer = isNamed && !state.label().isEmpty();
         boolean isOwn = mayRefer && names.label().is(state.label());
         if (isOwn || (mayRefer && names.targetName().is(state.label()))) {
@@ -178,7 +178,15 @@ public final class ResultWriter {
 
     /** Goes before a trade with a tracked maker, and before that maker's {@code done}. */
     public void makerState(OrderState state) {
-        state.write(out.u8(OrderState.OF_MAKER));
+        startState(OrderState.OF_MAKER, state);
+        state.write(out);
+    }
+
+    private void startState(int firstByte, OrderState state) {
+        out.u8(firstByte);
+        if (state.conditions().needOwnRecord()) {
+            state.conditions().write(out.u8(OrderStates.WITH_CONDITIONS));
+        }
     }
 
     public void trade(Trade trade) {

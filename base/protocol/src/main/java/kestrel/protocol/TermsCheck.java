@@ -29,7 +29,31 @@ public final class TermsCheck {
         if (hasBadMaxSpend(request) || lacksMaxSpend(request)) {
             return Reason.BAD_AMOUNT;
         }
-        return fits(pair, request.price, request.quantity) ? null : Reason.OVERFLOW;
+        if (!fits(pair, request.price, request.quantity)) {
+            return Reason.OVERFLOW;
+        }
+        return request.fields().isEmpty() ? null : faultInOco(request, pair);
+    }
+
+    /** Also for a request that is none, but has some of its terms. */
+    private static @Nullable Reason faultInOco(Request request, Pair pair) {
+        Conditions terms = request.conditions();
+        boolean mayHaveLimit = terms.isOco() || request.action == Action.REPLACE;
+        if (terms.stopLimitPrice() < 0 || (terms.stopLimitPrice() != 0 && !mayHaveLimit)) {
+            return Reason.BAD_PRICE;
+        } else if (terms.isOco() && (request.market || request.tif != TimeInForce.GTC)) {
+            return Reason.BAD_TIF;
+        } else if (terms.isOco() && (terms.stopPrice() == 0 || !terms.isOnItsSideOf(request.side, request.price))) {
+            return Reason.BAD_PRICE;
+        } else if (needsOcoMaxSpend(request) ? terms.maxSpend() <= 0 : terms.maxSpend() != 0) {
+            return Reason.BAD_AMOUNT;
+        }
+        return fits(pair, terms.stopLimitPrice(), request.quantity) ? null : Reason.OVERFLOW;
+    }
+
+    /** Whether it is an {@code oco} that would enter again as a market buy. */
+    public static boolean needsOcoMaxSpend(Request request) {
+        return request.isOco() && request.side == Side.BUY && request.get(OrderField.STOP_LIMIT_PRICE) == 0;
     }
 
     static boolean fits(Pair pair, long price, long lots) {

@@ -1,14 +1,15 @@
 package kestrel.protocol;
 
 /**
- * One match. The taker is the order of the request that caused it. Each side's lock falls by what it paid, and the
- * taker's also by {@link #takerReleased}. In an uncross both orders were resting, and the later one counts as the taker.
+ * One match. The taker is the order of the request that caused it. Each side's lock falls by what it paid, and by
+ * what the trade releases. In an uncross both orders were resting, and the later one counts as the taker.
  */
 public final class Trade {
     private static final int IN_UNCROSS = 1 << (TradeTotals.FLAG_BITS + 1);
     private static final int MAKER_IS_LEVEL = IN_UNCROSS << 1;
     private static final int TAKER_IS_LEVEL = IN_UNCROSS << 2;
-    private static final int HAS_RATES = IN_UNCROSS << 3;
+    /** Fee rates, or a release for a maker outside an uncross. */
+    private static final int HAS_MORE = IN_UNCROSS << 3;
 
     public long tradeSeq;
     public long makerAccount;
@@ -40,6 +41,9 @@ public final class Trade {
     /** Units that a better price saved a limit buyer. */
     public long takerReleased;
 
+    /** Units that the maker no longer needs: in an uncross, or as an {@code oco} buy whose other way was dearer. */
+    public long makerReleased;
+
     public final TradeTotals totals = new TradeTotals();
     public final LastQuotes lastQuotes = new LastQuotes();
 
@@ -47,7 +51,6 @@ public final class Trade {
     public boolean inUncross;
 
     public long makerLimit;
-    public long makerReleased;
     /** When the uncross began. */
     public long uncrossMicros;
 
@@ -77,7 +80,7 @@ public final class Trade {
 
     public void write(Encoder out) {
         int totalsFlags = totals.flags(quantity);
-        boolean hasRates = (makerRates | takerRates) != FeeRates.OF_PAIR;
+        boolean hasMore = (makerRates | takerRates) != FeeRates.OF_PAIR || (makerReleased != 0 && !inUncross);
         out.varint(tradeSeq)
                 .varint(makerAccount)
                 .varint(makerOrder)
@@ -87,7 +90,7 @@ public final class Trade {
                         | (inUncross ? IN_UNCROSS : 0)
                         | (makerIsLevel ? MAKER_IS_LEVEL : 0)
                         | (takerIsLevel ? TAKER_IS_LEVEL : 0)
-                        | (hasRates ? HAS_RATES : 0));
+                        | (hasMore ? HAS_MORE : 0));
         lastQuotes
                 .writeWithPrice(price, out)
                 .varint(quantity)
@@ -98,8 +101,8 @@ public final class Trade {
         if (inUncross) {
             out.varint(makerLimit).varint(makerReleased).varint(uncrossMicros);
         }
-        if (hasRates) {
-            out.varint(makerRates).varint(takerRates).varint(rebate);
+        if (hasMore) {
+            out.varint(makerRates).varint(takerRates).varint(rebate).varint(inUncross ? 0 : makerReleased);
         }
     }
 
@@ -115,18 +118,20 @@ public final class Trade {
         makerFee = in.varint();
         takerFee = in.varint();
         takerReleased = in.varint();
-        totals.read((flags & ~(IN_UNCROSS | MAKER_IS_LEVEL | TAKER_IS_LEVEL | HAS_RATES)) >> 1, price, quantity, in);
+        totals.read((flags & ~(IN_UNCROSS | MAKER_IS_LEVEL | TAKER_IS_LEVEL | HAS_MORE)) >> 1, price, quantity, in);
         makerIsLevel = (flags & MAKER_IS_LEVEL) != 0;
         takerIsLevel = (flags & TAKER_IS_LEVEL) != 0;
         inUncross = (flags & IN_UNCROSS) != 0;
+        makerReleased = 0;
         if (inUncross) {
             makerLimit = in.varint();
             makerReleased = in.varint();
             uncrossMicros = in.varint();
         }
-        boolean hasRates = (flags & HAS_RATES) != 0;
-        makerRates = hasRates ? in.varint() : FeeRates.OF_PAIR;
-        takerRates = hasRates ? in.varint() : FeeRates.OF_PAIR;
-        rebate = hasRates ? in.varint() : 0;
+        boolean hasMore = (flags & HAS_MORE) != 0;
+        makerRates = hasMore ? in.varint() : FeeRates.OF_PAIR;
+        takerRates = hasMore ? in.varint() : FeeRates.OF_PAIR;
+        rebate = hasMore ? in.varint() : 0;
+        makerReleased += hasMore ? in.varint() : 0;
     }
 }

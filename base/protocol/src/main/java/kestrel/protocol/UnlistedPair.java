@@ -25,10 +25,11 @@ public final class UnlistedPair {
         request.price = 0;
         request.quantity = 0;
         request.maxSpend = 0;
-        if (request.isStop()) {
+        Conditions terms = request.conditions();
+        if (!terms.isNone()) {
             // No other field counts in its fingerprint, and a block that a client has filled could not take the longer
             // number.
-            request.withFields(Fields.NONE).withStop(0);
+            request.withFields(Fields.NONE).with(new Conditions(terms.stopPrice() == 0 ? 0 : -1, terms.isOco(), 0, 0));
         }
         return request.action != Action.QUOTE ? request : Quotes.withLadder(request, Ladder.EMPTY);
     }

@@ -48,7 +48,8 @@ public final class OrderFile {
             "asks",
             "window_ms",
             "value",
-            "stop_price");
+            "stop_price",
+            "stop_limit_price");
 
     private static final int TIME = HEADER.column("time_us");
     private static final int ACCOUNT = HEADER.column("account");
@@ -73,6 +74,7 @@ public final class OrderFile {
     private static final int ASKS = HEADER.column("asks");
     private static final int WINDOW = HEADER.column("window_ms");
     private static final int STOP_PRICE = HEADER.column("stop_price");
+    private static final int STOP_LIMIT_PRICE = HEADER.column("stop_limit_price");
     private static final int VALUE = HEADER.column("value");
     private static final Pattern LEVELS = Pattern.compile("[0-9.,eE+-]+:[0-9.,eE+-]+( .*)?");
     private static final Pattern CLOCK = Pattern.compile("(?i)([01]?[0-9]|2[0-3]):[0-5][0-9]( [a-z]+)?");
@@ -114,6 +116,7 @@ public final class OrderFile {
             return switch (part) {
                 case PRICE -> PRICE;
                 case STOP_PRICE -> STOP_PRICE;
+                case STOP_LIMIT_PRICE -> STOP_LIMIT_PRICE;
                 case QUANTITY -> QUANTITY;
                 case VALUE -> VALUE;
                 case MAX_SPEND -> MAX_SPEND;
@@ -210,7 +213,7 @@ public final class OrderFile {
     }
 
     private static void refuseTermsOfOrder(CsvInput row, String why) {
-        for (int column : new int[] {SIDE, PRICE, STOP_PRICE, QUANTITY, TARGET, TYPE, TIF}) {
+        for (int column : new int[] {SIDE, PRICE, STOP_PRICE, STOP_LIMIT_PRICE, QUANTITY, TARGET, TYPE, TIF}) {
             if (row.has(column)) {
                 throw row.badValue(column, "does not apply: " + why);
             }
@@ -252,7 +255,9 @@ public final class OrderFile {
         }
         Side side = row.word(SIDE, SIDES);
         OrderType type = row.word(TYPE, TYPES);
-        TimeInForce tif = type.isMarket() && !row.has(TIF) ? TimeInForce.IOC : row.word(TIF, TIFS);
+        boolean hasOneTif = type.isMarket() || type == OrderType.OCO;
+        TimeInForce tif =
+                !hasOneTif || row.has(TIF) ? row.word(TIF, TIFS) : type.isMarket() ? TimeInForce.IOC : TimeInForce.GTC;
         order.request.ofType(account, id, pair, side, type, tif);
     }
 

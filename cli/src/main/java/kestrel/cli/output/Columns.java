@@ -2,7 +2,9 @@ package kestrel.cli.output;
 
 import java.util.List;
 import kestrel.client.Step;
+import kestrel.protocol.Conditions;
 import kestrel.protocol.Listing;
+import kestrel.protocol.OrderState;
 import kestrel.protocol.Stamp;
 import kestrel.protocol.TransferId;
 import kestrel.protocol.Words;
@@ -14,6 +16,8 @@ import kestrel.protocol.operate.ReverseTrade;
 
 /** Writes the venue's ids and whole numbers as the names and decimal amounts that they stand for. */
 public final class Columns {
+    public static final String CONDITIONS = "stop_price,type,stop_limit_price";
+
     private final Listing listing;
     private final List<Step> ticks;
     private final List<Step> lots;
@@ -49,6 +53,13 @@ public final class Columns {
 
     public CsvOutput pair(int pair) {
         return out.text(listing.pairs().get(pair).name());
+    }
+
+    /** The columns of {@link #CONDITIONS}. All are empty for an order that has none. */
+    public CsvOutput conditions(int pair, OrderState order) {
+        Conditions conditions = order.conditions();
+        price(pair, conditions.stopPrice()).text(conditions.isNone() ? "" : Words.of(order.type()));
+        return price(pair, conditions.stopLimitPrice());
     }
 
     /** Two columns. Each is empty for zero, as a market order has no price and a buy by amount no quantity. */

@@ -5,6 +5,7 @@ import java.util.Objects;
 import java.util.Set;
 import kestrel.audit.OrderHistory;
 import kestrel.protocol.Action;
+import kestrel.protocol.Conditions;
 import kestrel.protocol.Detail;
 import kestrel.protocol.Ladder;
 import kestrel.protocol.LadderChange;
@@ -33,10 +34,10 @@ import kestrel.protocol.operate.ReverseTrade;
 public final class HistoryRows implements OrderHistory.Listener {
     public static final String HEADER =
             "time_us,event,reason,pair,pair_seq,request_id,side,tif,price,quantity,trade_seq,liquidity,account,asset,amount,history,"
-                    + "stop_price,uncross,max_spend,expires_at,valid_until,self_trade,window_ms,value,label";
+                    + "stop_price,uncross,max_spend,expires_at,valid_until,self_trade,window_ms,value,label,type,stop_limit_price";
 
     /** Those after {@code uncross}, which only a request's row fills. */
-    private static final int OPTION_COLUMNS = 7;
+    private static final int OPTION_COLUMNS = 9;
 
     private final Listing listing;
     private final long account;
@@ -161,7 +162,10 @@ public final class HistoryRows implements OrderHistory.Listener {
         } else {
             out.empty().text(request.isPostOnlyReplace() ? Words.of(request.tif) : "");
         }
-        var _ = request.hasLots() ? columns.priceAndQuantity(pair.id(), request.price, request.quantity) : out.empty(2);
+        var _ = request.hasLots()
+                ? columns.priceAndQuantity(
+                        pair.id(), request.price, request.quantity - request.get(OrderField.FILLED_LOTS))
+                : out.empty(2);
         out.empty(2);
         money(pair.paidAsset(request.side), request.isTriggered() ? 0 : request.locked);
         endWithOptions(pair, request);
@@ -171,13 +175,17 @@ public final class HistoryRows implements OrderHistory.Listener {
         RequestOptions options = request.options();
         out.empty();
         columns.price(pair.id(), request.stopPrice()).empty();
-        var _ = request.maxSpend == 0 ? out.empty() : columns.amount(pair.quote(), request.maxSpend);
+        Conditions conditions = request.conditions();
+        long maxSpend = Math.max(request.maxSpend, conditions.maxSpend());
+        var _ = maxSpend == 0 ? out.empty() : columns.amount(pair.quote(), maxSpend);
         numberUnlessZero(options.expiresAt());
         numberUnlessZero(options.validUntil());
         out.text(options.selfTrade() == SelfTrade.CANCEL_TAKER ? "" : Words.of(options.selfTrade()));
         numberUnlessZero(request.get(OrderField.WINDOW_MILLIS));
         var _ = request.get(OrderField.BY_VALUE) == 0 ? out.empty() : columns.amount(pair.quote(), request.quantity);
-        (options.label().isEmpty() ? out.empty() : out.anyText(options.label())).endRow();
+        var _ = options.label().isEmpty() ? out.empty() : out.anyText(options.label());
+        out.text(request.action == Action.NEW && !conditions.isNone() ? Words.of(request.type()) : "");
+        columns.price(pair.id(), conditions.stopLimitPrice()).endRow();
     }
 
     private void numberUnlessZero(long number) {

@@ -30,7 +30,7 @@ import picocli.CommandLine.Option;
 public final class OrdersCommand implements Runnable {
     private static final String HEADER = "account,client_order_id,pair,side,price,quantity";
 
-    private static final String CLOSED_HEADER = HEADER + ",filled,reason,time_us,label,stop_price";
+    private static final String CLOSED_HEADER = HEADER + ",filled,reason,time_us,label," + Columns.CONDITIONS;
 
     @Option(names = "--closed", description = "Those that have ended, the last first. Needs --account.")
     boolean closed;
@@ -47,7 +47,9 @@ public final class OrdersCommand implements Runnable {
      * Tells waiting stops from resting orders. It is off so that programs written for 0.5.0 get the columns that they know. Turn it
      * on for accounts that use stops (journal/commands.md).
      */
-    @Option(names = "--stop-prices", description = "Add the column stop_price, which only a waiting stop fills.")
+    @Option(
+            names = "--stop-prices",
+            description = "Add stop_price and the other columns that only a stop or an oco fills.")
     boolean withStopPrices;
 
     @Mixin
@@ -96,7 +98,7 @@ public final class OrdersCommand implements Runnable {
                     }
                     out.text(Words.of(order.outcome())).number(order.timeMicros());
                     var _ = order.label().isEmpty() ? out.empty() : out.anyText(order.label());
-                    columns.price(order.pair(), order.stopPrice()).endRow();
+                    columns.conditions(order.pair(), order.state()).endRow();
                 }
                 from = page.next();
                 missingBefore = Math.max(missingBefore, page.missingBeforeMicros());
@@ -110,7 +112,7 @@ public final class OrdersCommand implements Runnable {
 
     private void print(BlockingClient client) {
         int pair = pair(client);
-        try (CsvOutput out = CsvOutput.toStandardOutput(withStopPrices ? HEADER + ",stop_price" : HEADER)
+        try (CsvOutput out = CsvOutput.toStandardOutput(withStopPrices ? HEADER + "," + Columns.CONDITIONS : HEADER)
                 .withProgress(new Progress("orders", 0))) {
             Columns columns = new Columns(client.markets().listing(), out);
             Consumer<OpenOrder> rows = order -> {
@@ -118,7 +120,7 @@ public final class OrdersCommand implements Runnable {
                 columns.pair(order.pair()).text(Words.of(order.side()));
                 columns.priceAndQuantity(order.pair(), order.price(), order.quantity());
                 if (withStopPrices) {
-                    columns.price(order.pair(), order.state().stopPrice());
+                    columns.conditions(order.pair(), order.state());
                 }
                 out.endRow();
             };

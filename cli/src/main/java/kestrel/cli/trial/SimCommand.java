@@ -81,6 +81,10 @@ public final class SimCommand implements Runnable {
     @Option(names = "--amounts", description = "Have traders buy by amount too.")
     boolean withAmounts;
 
+    /** Off for the same reason (journal/one-cancels-the-other.md). Use it after a change to matching, to locks or to orders' states. */
+    @Option(names = "--oco", description = "Have traders place and replace oco orders too.")
+    boolean withOco;
+
     /** Off for the same reason. Use it before a release. */
     @Option(
             names = "--everything",
@@ -188,6 +192,7 @@ public final class SimCommand implements Runnable {
             case WRONG_ELECTIONS -> withWrongElections;
             case RELIST -> withRelist;
             case AMOUNTS -> withAmounts;
+            case OCO -> withOco;
             case HALTS, MASS_QUOTES -> false;
         });
         return features;

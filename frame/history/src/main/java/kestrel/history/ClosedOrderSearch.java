@@ -113,7 +113,7 @@ final class ClosedOrderSearch {
                             order.filled(),
                             Objects.requireNonNull(done.outcome),
                             order.label(),
-                            order.stopPrice(),
+                            order.conditions(),
                             done.maxSpend)
                     .writeAlone(out);
             entries.add(new Page.Found(closed.stamp, out));

@@ -9,6 +9,7 @@ import kestrel.protocol.LadderChange;
 import kestrel.protocol.LaneRecord;
 import kestrel.protocol.LevelList;
 import kestrel.protocol.MalformedException;
+import kestrel.protocol.OrderField;
 import kestrel.protocol.OrderState;
 import kestrel.protocol.Outcome;
 import kestrel.protocol.Request;
@@ -96,11 +97,12 @@ public final class OrderEvents {
             OrderEvent event = add(
                     request.isTriggered() ? OrderEvent.Kind.TRIGGERED : OrderEvent.Kind.ACCEPTED, request.account, id);
             event.price = request.price;
-            event.quantity = request.quantity;
+            long filled = request.get(OrderField.FILLED_LOTS);
+            event.quantity = request.quantity - filled;
             event.request = new Request().copyFrom(request);
             event.isOfOrder = request.action == Action.NEW;
             event.side = event.isOfOrder || request.action == Action.REPLACE ? request.side : null;
-            event.order = event.isOfOrder ? state(null, request.price, request.quantity, 0) : null;
+            event.order = event.isOfOrder ? state(null, request.price, request.quantity, filled) : null;
         }
     }
 

@@ -127,8 +127,8 @@ final class InFlight {
                         funds,
                         trade.makerAccount,
                         results.trade.makerIsLevel ? Quotes.ladderId(pair.id()) : trade.makerOrder);
+                release(funds, trade.makerAccount, pair.receivedAsset(request.side), results.trade.makerReleased);
                 if (trade.inUncross) {
-                    release(funds, trade.makerAccount, pair.receivedAsset(request.side), results.trade.makerReleased);
                     touch(
                             funds,
                             trade.takerAccount,

@@ -167,7 +167,7 @@ final class Reconciliation {
                 || resting.pair() != order.pair()
                 || resting.side() != order.side()
                 || resting.price() != order.price()
-                || resting.stopPrice() != order.state().stopPrice()
+                || !resting.conditions().equals(order.state().conditions())
                 || resting.open() != order.quantity()) {
             findings.add("funds has %s, but its shard has %s".formatted(order, resting == null ? "none" : resting));
         }
@@ -179,7 +179,7 @@ final class Reconciliation {
             shard.forEachOrder(order -> {
                 Pair pair = listing.pairs().get(order.pair());
                 int slot = unexplained.findOrInsert(order.account(), pair.paidAsset(order.side()));
-                unexplained.add(slot, 0, -order.need(pair));
+                unexplained.add(slot, 0, -order.lock());
             });
             shard.forEachUnfinished((request, begun, locked) -> {
                 int asset = listing.pairs().get(request.pair).paidAsset(request.side);

@@ -26,10 +26,10 @@ import kestrel.funds.operations.Restrictions;
 import kestrel.funds.operations.RetiredKeys;
 import kestrel.funds.orders.KeyNumbers;
 import kestrel.funds.orders.OrderChanges;
+import kestrel.funds.orders.OrderConditions;
 import kestrel.funds.orders.OrderCounts;
 import kestrel.funds.orders.Orders;
 import kestrel.funds.orders.Stakes;
-import kestrel.funds.orders.StopPrices;
 import kestrel.funds.orders.TermsIndex;
 import kestrel.funds.orders.TrackedOrders;
 import kestrel.funds.payouts.PayoutState;
@@ -95,7 +95,7 @@ public final class FundsState {
     public final PairPhases phases;
     public final TermsIndex terms = new TermsIndex();
     public final QuoteState quotes;
-    public final StopPrices stops;
+    public final OrderConditions conditions;
     public final TrackedOrders tracked;
     public final PartFills partFills;
     public final Receipts receipts;
@@ -165,7 +165,7 @@ public final class FundsState {
         inheritance = new Inheritance(memory.addedIn(Rulebook.V0_4), lanes);
         quotes = new QuoteState(memory.addedIn(Rulebook.V0_6), this);
         balanceShares = new BalanceShares(memory.addedIn(Rulebook.V0_6_0), balances, shareRule);
-        stops = new StopPrices(memory.addedIn(Rulebook.V0_7), orders);
+        conditions = new OrderConditions(memory.addedIn(Rulebook.V0_7), orders);
         callCounts = new CallCounts(memory.addedIn(Rulebook.V0_7));
         orderCounts = new OrderCounts(memory);
         orderChanges = new OrderChanges(this);
@@ -375,7 +375,7 @@ public final class FundsState {
     }
 
     public OpenOrder describe(int order) {
-        return orders.describe(order, tracked, partFills, stops.of(order));
+        return orders.describe(order, tracked, partFills, conditions.of(order));
     }
 
     /** Whether the open order that has the id of the request's target has a name that only shares its hash with the one that was given. */

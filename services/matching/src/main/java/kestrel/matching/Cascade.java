@@ -3,11 +3,16 @@ package kestrel.matching;
 import static kestrel.state.RecordTable.NONE;
 
 import kestrel.protocol.CascadeMark;
+import kestrel.protocol.Conditions;
 import kestrel.protocol.Decoder;
 import kestrel.protocol.Encoder;
+import kestrel.protocol.OrderField;
+import kestrel.protocol.OrderState;
+import kestrel.protocol.Pair;
 import kestrel.protocol.Request;
 import kestrel.protocol.RequestCodec;
 import kestrel.protocol.ResultWriter;
+import kestrel.protocol.TimeInForce;
 import kestrel.state.PairRegistry;
 import org.jspecify.annotations.Nullable;
 
@@ -23,6 +28,8 @@ final class Cascade {
 
     private final PairRegistry pairs;
     private final WaitingStops waiting;
+    private final Books books;
+    private final RestingOrder oco;
     private final StopOrders stops;
     private final Matcher matcher;
     private final Expiries expiries;
@@ -39,6 +46,8 @@ final class Cascade {
     Cascade(
             PairRegistry pairs,
             WaitingStops waiting,
+            Books books,
+            RestingOrder resting,
             StopOrders stops,
             Matcher matcher,
             Expiries expiries,
@@ -48,6 +57,8 @@ final class Cascade {
             ResultWriter results) {
         this.pairs = pairs;
         this.waiting = waiting;
+        this.books = books;
+        oco = resting.another();
         this.stops = stops;
         this.matcher = matcher;
         this.expiries = expiries;
@@ -157,11 +168,33 @@ final class Cascade {
             return;
         }
         waiting.read(stop, entering).trigger();
+        if (entering.isOco()) {
+            giveTermsOfSecondWay(oco.read(books.find(entering.account, entering.clientOrderId)));
+        }
         if (!expiredLeft || expiries.clearWayFor(entering)) {
             waiting.remove(stop);
+            if (entering.isOco()) {
+                books.remove(oco.slot);
+            }
             matcher.process(entering, NONE);
             budget.spend(WorkBudget.STOP);
         }
+    }
+
+    /** Its total stays what it was, so that all its fills count toward one order. */
+    private void giveTermsOfSecondWay(RestingOrder order) {
+        Pair terms = pairs.get(pair);
+        OrderState state = order.describe();
+        entering.price = state.conditions().stopLimitPrice();
+        entering.market = entering.price == 0;
+        entering.tif = entering.market ? TimeInForce.IOC : TimeInForce.GTC;
+        entering.quantity = state.total();
+        entering.maxSpend = state.conditions().unspent(terms, state.filledValue());
+        entering.locked = order.lock(terms);
+        entering.withLabel(state.label())
+                .with(new Conditions(state.stopPrice(), true, 0, 0))
+                .with(OrderField.FILLED_LOTS, state.filled())
+                .with(OrderField.FILLED_VALUE, state.filledValue());
     }
 
     private void finish() {

@@ -2,8 +2,10 @@ package kestrel.matching;
 
 import static kestrel.state.RecordTable.NONE;
 
+import kestrel.protocol.Conditions;
 import kestrel.protocol.OrderState;
 import kestrel.protocol.Request;
+import kestrel.protocol.Rulebook;
 import kestrel.protocol.Trade;
 import kestrel.state.Deadlines;
 import kestrel.state.Lookahead;
@@ -12,12 +14,13 @@ import kestrel.state.OrderNotes;
 import kestrel.state.PartFills;
 import kestrel.state.Rules;
 
-/** What a shard keeps for orders with options: their notes and expiry times. A plain order is here only while it is partly filled. */
+/** What a shard keeps for orders with options: their notes, expiry times and conditions. A plain order is here only while it is partly filled. */
 final class Extras {
     /** The traits of an order that has. */
     static final int ANY = Traits.TRACKED | Traits.EXPIRES;
 
     final Deadlines expiries;
+    final WaitingStops waiting;
 
     private final OrderNotes notes;
     private final PartFills plainFills;
@@ -28,6 +31,7 @@ final class Extras {
         expiries = new Deadlines(memory);
         notes = new OrderNotes(memory);
         plainFills = new PartFills(memory);
+        waiting = new WaitingStops(memory.addedIn(Rulebook.V0_7), expiries);
     }
 
     Lookahead lookahead() {
@@ -49,6 +53,9 @@ final class Extras {
         if (Traits.has(traits, Traits.EXPIRES)) {
             expiries.set(order.account, order.clientOrderId, order.expiresAt());
         }
+        if (Traits.has(traits, Traits.OCO)) {
+            waiting.add(order);
+        }
     }
 
     void remove(long account, long clientOrderId, int traits, boolean hasTraded) {
@@ -60,6 +67,13 @@ final class Extras {
         if (Traits.has(traits, Traits.EXPIRES)) {
             expiries.remove(account, clientOrderId);
         }
+        if (Traits.has(traits, Traits.OCO)) {
+            waiting.remove(waiting.find(account, clientOrderId));
+        }
+    }
+
+    Conditions conditions(long account, long clientOrderId, int traits) {
+        return Traits.has(traits, Traits.OCO) ? waiting.conditions(account, clientOrderId) : Conditions.NONE;
     }
 
     boolean isDue(long account, long clientOrderId, int traits, long nowMicros) {
@@ -102,9 +116,12 @@ final class Extras {
                 : plainFills.value(account, clientOrderId, filled);
     }
 
-    OrderState describe(long account, long clientOrderId, long price, long total, long open) {
+    OrderState describe(long account, long clientOrderId, int traits, long price, long total, long open) {
         int note = notes.find(account, clientOrderId);
         long filled = total - open;
+        if (Traits.has(traits, Traits.OCO)) {
+            return notes.describe(note, price, total, filled).with(waiting.conditions(account, clientOrderId));
+        }
         return note != NONE
                 ? notes.describe(note, price, total, filled)
                 : new OrderState("", price, total, filled, plainFills.value(account, clientOrderId, filled));

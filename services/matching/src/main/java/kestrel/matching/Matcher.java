@@ -3,10 +3,12 @@ package kestrel.matching;
 import static kestrel.state.RecordTable.NONE;
 
 import kestrel.protocol.Action;
+import kestrel.protocol.Conditions;
 import kestrel.protocol.Decoder;
 import kestrel.protocol.Encoder;
 import kestrel.protocol.Ladder;
 import kestrel.protocol.LadderChange.Cause;
+import kestrel.protocol.OrderField;
 import kestrel.protocol.Outcome;
 import kestrel.protocol.Pair;
 import kestrel.protocol.Quotes;
@@ -275,25 +277,52 @@ final class Matcher {
         if (targetState.wanted || order.has(Traits.TRACKED)) {
             targetState.latest = order.describe();
         }
-        if (request.isStop()) {
+        Conditions before = order.conditions();
+        if (!before.isOco() ? !request.conditions().isNone() : changesType(request, before)) {
             return Outcome.WRONG_TYPE;
         } else if (openLots <= 0) {
             takeOff(pair, order, Outcome.CANCELLED, request.locked);
-        } else if (request.price == order.price && request.quantity <= total) {
+            return applied(request);
+        }
+        Conditions after = before.isOco() ? before.amendedBy(request) : before;
+        boolean keepsPlace = request.price == order.price && request.quantity <= total;
+        if (!keepsPlace || (before.isOco() && !after.equals(before))) {
+            Outcome obstacle = obstacleTo(pair, request, order, after);
+            if (obstacle != null) {
+                return obstacle;
+            } else if (after.isOco()) {
+                extras.waiting.renew(order.account, order.key, after);
+            }
+        }
+        if (keepsPlace) {
             books.shrink(order.slot, total - request.quantity);
             results.stillResting(openLots, taker.beginResting(pair, request), publicIds.of(order.slot));
-        } else if (isStale(pair, request)) {
-            return Outcome.STALE;
-        } else if (taker.lotsPaidFor(pair, request.side, request.price) < openLots) {
-            return Outcome.SHORT_LOCK;
-        } else if ((order.has(Traits.POST_ONLY) || request.tif == TimeInForce.POST_ONLY) && taker.crosses(request)) {
-            return Outcome.WOULD_CROSS;
         } else {
             books.remove(order.slot);
             taker.match(pair, request);
             cutShort = taker.isCutShort();
         }
         return applied(request);
+    }
+
+    private static boolean changesType(Request replace, Conditions ofOco) {
+        return replace.price == 0 || (ofOco.stopLimitPrice() == 0 && replace.get(OrderField.STOP_LIMIT_PRICE) != 0);
+    }
+
+    /** For a replace that does more than lower its order's quantity. */
+    private @Nullable Outcome obstacleTo(Pair pair, Request replace, RestingOrder order, Conditions after) {
+        if (isStale(pair, replace)) {
+            return Outcome.STALE;
+        } else if (after.isOco() && !after.isOnItsSideOf(replace.side, replace.price)) {
+            return Outcome.BAD_PRICE;
+        } else if (!taker.canAfford(pair, replace, after)) {
+            return Outcome.SHORT_LOCK;
+        } else if ((order.has(Traits.POST_ONLY) || replace.tif == TimeInForce.POST_ONLY) && taker.crosses(replace)) {
+            return Outcome.WOULD_CROSS;
+        }
+        return after.isOco() && stops.wouldTrigger(pair, replace.side, after.stopPrice())
+                ? Outcome.WOULD_TRIGGER
+                : null;
     }
 
     private Outcome applied(Request replace) {

@@ -89,7 +89,7 @@ public final class MatchingMachine implements DerivedMachine {
         publicIds = new PlaceNames(latest, rules);
         Quoting quoting = new Quoting(pairs, books, publicIds, quoted, resting, limits, phases, overlap, rules, budget);
         protection = new MakerProtection(added, rules, pairs, quoting, budget, results);
-        waiting = new WaitingStops(latest, extras.expiries);
+        waiting = extras.waiting;
         StopOrders stops = new StopOrders(pairs, waiting, limits, results);
         taker = new Taker(
                 pairs,
@@ -111,7 +111,8 @@ public final class MatchingMachine implements DerivedMachine {
         matcher = new Matcher(
                 pairs, books, extras, taker, quoting, protection, stops, publicIds, phases, rules, results, resting);
         expiries = new Expiries(pairs, books, extras, waiting, matcher, budget);
-        cascade = new Cascade(pairs, waiting, stops, matcher, expiries, limits, phases, budget, results);
+        cascade =
+                new Cascade(pairs, waiting, books, resting, stops, matcher, expiries, limits, phases, budget, results);
         PriceSearch search = new PriceSearch(added, books.levels());
         Uncross uncross = new Uncross(pairs, books, resting, protection, budget, results, taker.forSettlement);
         UncrossOverflows overflows = new UncrossOverflows(latest, books, resting, matcher, budget);
@@ -317,7 +318,7 @@ public final class MatchingMachine implements DerivedMachine {
     }
 
     public int openOrders() {
-        return books.size() + waiting.size();
+        return books.size() + waiting.offBook();
     }
 
     /** Null unless the order rests or waits. */
@@ -348,7 +349,7 @@ public final class MatchingMachine implements DerivedMachine {
     public void forEachOrder(Consumer<OpenOrder> action) {
         books.forEach(order -> action.accept(describe(order)));
         IntStream.rangeClosed(1, waiting.places())
-                .filter(waiting::inUse)
+                .filter(stop -> waiting.inUse(stop) && !waiting.isOco(stop))
                 .mapToObj(this::describeStop)
                 .forEach(action);
     }
@@ -462,6 +463,8 @@ public final class MatchingMachine implements DerivedMachine {
                 order.price,
                 order.total,
                 order.open,
-                order.isLevel());
+                order.isLevel(),
+                order.conditions(),
+                order.lock(pairs.get(order.pair)));
     }
 }

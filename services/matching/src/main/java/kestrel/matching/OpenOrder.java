@@ -1,6 +1,6 @@
 package kestrel.matching;
 
-import kestrel.protocol.Pair;
+import kestrel.protocol.Conditions;
 import kestrel.protocol.Request;
 import kestrel.protocol.Side;
 
@@ -11,8 +11,7 @@ import kestrel.protocol.Side;
  * @param total in lots, including what has filled
  * @param open the lots still on the book
  * @param level whether it is a level of the quote that has the id
- * @param stopPrice zero unless it waits
- * @param maxSpend zero unless it is a stop market buy
+ * @param lock the units that it must have locked
  */
 public record OpenOrder(
         long account,
@@ -23,17 +22,8 @@ public record OpenOrder(
         long total,
         long open,
         boolean level,
-        long stopPrice,
-        long maxSpend) {
-    public OpenOrder(
-            long account, long clientOrderId, int pair, Side side, long price, long total, long open, boolean level) {
-        this(account, clientOrderId, pair, side, price, total, open, level, 0, 0);
-    }
-
-    OpenOrder(long account, long clientOrderId, int pair, Side side, long price, long total, long open) {
-        this(account, clientOrderId, pair, side, price, total, open, false);
-    }
-
+        Conditions conditions,
+        long lock) {
     static OpenOrder waiting(Request stop) {
         return new OpenOrder(
                 stop.account,
@@ -44,12 +34,7 @@ public record OpenOrder(
                 stop.quantity,
                 stop.quantity,
                 false,
-                stop.stopPrice(),
-                stop.maxSpend);
-    }
-
-    /** What it must have locked. */
-    public long need(Pair terms) {
-        return maxSpend != 0 ? maxSpend : terms.paid(side, price, open);
+                stop.conditions(),
+                stop.locked);
     }
 }

@@ -2,6 +2,7 @@ package kestrel.matching;
 
 import static kestrel.state.RecordTable.NONE;
 
+import kestrel.protocol.Conditions;
 import kestrel.protocol.FeeRates;
 import kestrel.protocol.OrderState;
 import kestrel.protocol.Pair;
@@ -101,7 +102,27 @@ final class RestingOrder {
     }
 
     long lock(Pair pair) {
-        return pair.paid(side(), price, open);
+        return has(Traits.OCO)
+                ? conditions().lock(pair, side(), price, open, filledValue())
+                : pair.paid(side(), price, open);
+    }
+
+    Conditions conditions() {
+        return extras.conditions(account, key, traits);
+    }
+
+    /** What a trade that has yet to be counted frees of its lock, beyond what it pays. */
+    long releasedBy(Pair pair, Trade trade) {
+        long paid = pair.paid(side(), trade.price, trade.quantity);
+        if (!has(Traits.OCO)) {
+            return pair.paid(side(), price, trade.quantity) - paid;
+        }
+        long value = OrderState.addValue(filledValue(), trade.price, trade.quantity);
+        return lock(pair) - paid - conditions().lock(pair, side(), price, open - trade.quantity, value);
+    }
+
+    private long filledValue() {
+        return extras.filledValue(account, key, traits, total - open);
     }
 
     boolean hasTraded() {
@@ -118,7 +139,7 @@ final class RestingOrder {
     }
 
     long lotsBeforeOverflow(long atPrice) {
-        return OrderState.lotsBeforeOverflow(extras.filledValue(account, key, traits, total - open), atPrice);
+        return OrderState.lotsBeforeOverflow(filledValue(), atPrice);
     }
 
     /** A level's price never changes and it never grows, so its value fits as its lock did. See also {@link UncrossOverflows#endIfFull}. */
@@ -127,13 +148,13 @@ final class RestingOrder {
     }
 
     OrderState describe() {
-        return extras.describe(account, key, price, total, open);
+        return extras.describe(account, key, traits, price, total, open);
     }
 
     /** As a trade that has been counted will leave it. Null unless it is tracked. */
     @Nullable
     OrderState describeAfter(long lots) {
-        return has(Traits.TRACKED) ? extras.describe(account, key, price, total, open - lots) : null;
+        return has(Traits.TRACKED) ? extras.describe(account, key, traits, price, total, open - lots) : null;
     }
 
     /** Names it as a trade's maker. */

@@ -6,6 +6,7 @@ import kestrel.protocol.Action;
 import kestrel.protocol.Decoder;
 import kestrel.protocol.Detail;
 import kestrel.protocol.Encoder;
+import kestrel.protocol.OrderField;
 import kestrel.protocol.OrderState;
 import kestrel.protocol.Outcome;
 import kestrel.protocol.Pair;
@@ -97,7 +98,7 @@ final class StopOrders {
             end(stop, Subject.REQUEST, Relisting.outcomeOn(pair));
         } else if (late) {
             end(stop, Subject.REQUEST, Outcome.STALE);
-        } else if (wouldTrigger(stop)) {
+        } else if (wouldTrigger(pair, stop.side, stop.stopPrice())) {
             end(stop, Subject.REQUEST, Outcome.WOULD_TRIGGER);
         } else {
             waiting.add(stop);
@@ -125,7 +126,7 @@ final class StopOrders {
     private Outcome replace(Pair pair, Request request, int stop, boolean late) {
         if (order.side != request.side) {
             return Outcome.TOO_LATE;
-        } else if (order.market != (request.price == 0)) {
+        } else if (order.market != (request.price == 0) || request.get(OrderField.STOP_LIMIT_PRICE) != 0) {
             return Outcome.WRONG_TYPE;
         }
         setReplaced(pair, request);
@@ -138,7 +139,7 @@ final class StopOrders {
             return Outcome.STALE;
         } else if (excess < 0) {
             return Outcome.SHORT_LOCK;
-        } else if (wouldTrigger(replaced)) {
+        } else if (wouldTrigger(pair, order.side, replaced.stopPrice())) {
             return Outcome.WOULD_TRIGGER;
         } else {
             waiting.remove(stop);
@@ -165,9 +166,9 @@ final class StopOrders {
         }
     }
 
-    private boolean wouldTrigger(Request stop) {
-        long last = limits.lastPrice(stop.pair);
-        return last != 0 && WaitingStops.isReached(stop, last);
+    boolean wouldTrigger(Pair pair, Side side, long stopPrice) {
+        long last = limits.lastPrice(pair.id());
+        return last != 0 && WaitingStops.isReached(side, stopPrice, last);
     }
 
     private void reportWaiting(Request stop, long released) {

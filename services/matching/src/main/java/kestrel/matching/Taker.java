@@ -3,6 +3,7 @@ package kestrel.matching;
 import static kestrel.state.RecordTable.NONE;
 
 import kestrel.protocol.Action;
+import kestrel.protocol.Conditions;
 import kestrel.protocol.Decoder;
 import kestrel.protocol.Detail;
 import kestrel.protocol.Encoder;
@@ -28,7 +29,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The order that is being matched: a new one, or one that a replace has moved. It trades what it can, and then rests or ends.
  *
- * <p>A resting order's lock is always exactly what its open quantity would pay at its price, because any excess is
+ * <p>A resting order's lock is always exactly what {@link RestingOrder#lock} computes, because any excess is
  * released as it comes to rest. So only this order needs a running account of its lock.
  */
 final class Taker {
@@ -62,6 +63,9 @@ final class Taker {
     private long firm;
     private long openLots;
     private long lockedUnits;
+    /** The part of the lock that an {@code oco} had for its other way, and may not spend as a market buy. */
+    private long unspendableUnits;
+
     private long limit;
     private long collar;
     private int trades;
@@ -159,7 +163,10 @@ final class Taker {
         firm = request.get(OrderField.FIRM);
         openLots = mostLots(request);
         lockedUnits = request.locked;
-        if (Traits.has(traits, Extras.ANY)) {
+        unspendableUnits = unspendableUnits(request);
+        if (entersAgain(request)) {
+            openLots -= request.get(OrderField.FILLED_LOTS);
+        } else if (Traits.has(traits, Extras.ANY)) {
             extras.add(request, traits);
         }
         TimeInForce tif = request.market ? TimeInForce.IOC : request.tif;
@@ -169,6 +176,8 @@ final class Taker {
             endOrder(request, Relisting.outcomeOn(pair));
         } else if (isStale) {
             endOrder(request, Outcome.STALE);
+        } else if (Traits.has(traits, Traits.OCO) && stops.wouldTrigger(pair, request.side, request.stopPrice())) {
+            endOrder(request, Outcome.WOULD_TRIGGER);
         } else if (!tif.canRest() && phases.collects(pair.id())) {
             endOrder(request, Outcome.AUCTION);
         } else if (tif == TimeInForce.POST_ONLY && crosses(request)) {
@@ -190,11 +199,20 @@ final class Taker {
         firm = order.firm();
         openLots = replace.quantity - (order.total - order.open);
         lockedUnits = Math.addExact(order.lock(pair), replace.locked);
+        unspendableUnits = 0;
+    }
+
+    /** Whether the lock would pay for the order under a replace's terms. */
+    boolean canAfford(Pair pair, Request replace, Conditions conditions) {
+        return conditions.isOco()
+                ? lockOfOco(pair, replace, conditions) <= Math.min(lockedUnits, Long.MAX_VALUE - 1)
+                : lotsPaidFor(pair, replace.side, replace.price) >= openLots;
     }
 
     /** Goes on with the order that was cut short. */
     void resume(Pair pair, Request request) {
         cutShort = false;
+        unspendableUnits = unspendableUnits(request);
         // A fok cannot stop halfway, and was only begun if nothing that it needs later can expire.
         boolean watchesExpiries = rules.expireBetweenPieces() && !isFok(request);
         if (watchesExpiries && extras.isDue(request.account, request.order(), traits, nowMicros)) {
@@ -271,7 +289,7 @@ final class Taker {
             }
             lots = Math.min(lots, maker.tradableLots());
             // A new order trades at most once with all the money that there is, and that fits.
-            if (request.action == Action.REPLACE) {
+            if (request.action == Action.REPLACE || entersAgain(request)) {
                 lots = Math.min(lots, lotsBeforeOverflow(request, maker.price));
             }
             if (lots == 0) {
@@ -417,7 +435,10 @@ final class Taker {
         trade.quantity = lots;
         trade.takerRates = rates;
         trade.charge(pair, paid, pair.received(side, price, lots));
-        trade.takerReleased = request.market ? 0 : pair.paid(side, request.price, lots) - paid;
+        // What an oco does not need for either way is known, and released, as it rests or ends.
+        boolean keepsSavings = request.market || Traits.has(traits, Traits.OCO);
+        trade.takerReleased = keepsSavings ? 0 : pair.paid(side, request.price, lots) - paid;
+        trade.makerReleased = maker.has(Traits.OCO) ? maker.releasedBy(pair, trade) : 0;
         openLots -= lots;
         lockedUnits -= paid + trade.takerReleased;
         Invariant.check(lockedUnits >= 0, "an order's lock pays for its fills");
@@ -457,10 +478,29 @@ final class Taker {
 
     /** Writes what goes before the event, and returns what that releases. */
     long beginResting(Pair pair, Request request) {
-        long excess = lockedUnits - pair.paid(request.side, request.price, openLots);
+        long needed = Traits.has(traits, Traits.OCO)
+                ? lockOfOco(pair, request, extras.conditions(request.account, request.order(), traits))
+                : pair.paid(request.side, request.price, openLots);
+        long excess = lockedUnits - needed;
         Invariant.check(excess >= 0, "a resting order's lock pays for it");
         reportState(request, hasTraded(request));
         return excess;
+    }
+
+    private long lockOfOco(Pair pair, Request request, Conditions conditions) {
+        long value = extras.filledValue(request.account, request.order(), traits, filledLots(request));
+        return conditions.lock(pair, request.side, request.price, openLots, value);
+    }
+
+    /** Whether it is an {@code oco} that has been triggered. It has kept its {@link Extras}, and may have fills. */
+    private static boolean entersAgain(Request request) {
+        return request.isOco() && request.isTriggered();
+    }
+
+    private static long unspendableUnits(Request request) {
+        return request.market && request.side == Side.BUY && entersAgain(request)
+                ? request.locked - request.maxSpend
+                : 0;
     }
 
     /** Ends the order being matched, which is not on the book. */
@@ -481,6 +521,7 @@ final class Taker {
             OrderState state = extras.describe(
                     request.account,
                     request.order(),
+                    traits,
                     request.price,
                     request.quantity,
                     request.quantity - filledLots(request));
@@ -585,8 +626,10 @@ final class Taker {
     }
 
     /** Divides, since the product of an unaffordable price and quantity may overflow. */
-    long lotsPaidFor(Pair pair, Side side, long price) {
-        return side == Side.BUY ? lockedUnits / pair.tickLotUnits() / price : lockedUnits / pair.lotUnits();
+    private long lotsPaidFor(Pair pair, Side side, long price) {
+        return side == Side.BUY
+                ? (lockedUnits - unspendableUnits) / pair.tickLotUnits() / price
+                : lockedUnits / pair.lotUnits();
     }
 
     /** A market order has no price for funds to judge it by, so it is valued at the best one that it meets. */

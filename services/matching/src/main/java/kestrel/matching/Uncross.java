@@ -87,8 +87,8 @@ final class Uncross {
         trade.makerLimit = maker.price;
         trade.takerRates = taker.rates();
         trade.charge(pair, pair.paid(side, trade.price, lots), pair.received(side, trade.price, lots));
-        trade.makerReleased = saved(pair, maker);
-        trade.takerReleased = saved(pair, taker);
+        trade.makerReleased = maker.releasedBy(pair, trade);
+        trade.takerReleased = taker.releasedBy(pair, trade);
         trade.totals.set(maker.filledAfter(lots), maker.count(trade), taker.filledAfter(lots), taker.count(trade));
         OrderState takerState = taker.describeAfter(lots);
         OrderState makerState = maker.describeAfter(lots);
@@ -110,12 +110,6 @@ final class Uncross {
         if (trade.makerIsLevel) {
             protection.onFill(trade.makerAccount, pair, trade, trade.uncrossMicros, false);
         }
-    }
-
-    /** Nothing for a seller. */
-    private long saved(Pair pair, RestingOrder order) {
-        Side side = order.side();
-        return pair.paid(side, order.price, trade.quantity) - pair.paid(side, trade.price, trade.quantity);
     }
 
     private void writeStates(@Nullable OrderState taker, @Nullable OrderState maker) {

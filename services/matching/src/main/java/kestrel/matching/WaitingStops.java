@@ -2,14 +2,16 @@ package kestrel.matching;
 
 import static kestrel.state.RecordTable.NONE;
 
+import kestrel.protocol.Conditions;
 import kestrel.protocol.Request;
 import kestrel.protocol.Side;
 import kestrel.state.Deadlines;
+import kestrel.state.LongArray;
 import kestrel.state.Memory;
 import kestrel.state.RecordTable;
 
 /**
- * The stops that have yet to enter their books. Each is in one of its pair's three heaps: the buys and the sells, by stop price and
+ * The stops that have yet to enter their books, and the {@code oco}s that have yet to enter again. Each is in one of its pair's three heaps: the buys and the sells, by stop price and
  * then age, or the queue of those that a trade has triggered. A stop is named by its slot.
  */
 final class WaitingStops {
@@ -17,22 +19,49 @@ final class WaitingStops {
     /** A side's ordinal, or {@link #QUEUE}. */
     private static final int HEAP = 1;
 
+    /** If set, the order is on its book, and only its conditions and options count here. {@link Extras} has its expiry time. */
+    private static final int IS_OCO = 2;
+
     private static final int QUEUE = 2;
 
     private final RecordTable stops;
     private final StoredRequests terms;
     private final OwnOrders heaps;
     private final Deadlines expiries;
+    private final LongArray ocoCount;
+    private final Request scratch = new Request();
 
     WaitingStops(Memory memory, Deadlines expiries) {
         this.expiries = expiries;
-        stops = memory.newTable(HEAP + 1);
+        stops = memory.newTable(IS_OCO + 1);
+        ocoCount = memory.newArray();
         terms = new StoredRequests(memory);
         heaps = new OwnOrders(memory);
     }
 
     int size() {
         return stops.size();
+    }
+
+    /** How many of them are on no book. */
+    int offBook() {
+        return size() - (int) ocoCount.get(0);
+    }
+
+    boolean isOco(int stop) {
+        return stops.get(stop, IS_OCO) != 0;
+    }
+
+    Conditions conditions(long account, long clientOrderId) {
+        return read(find(account, clientOrderId), scratch).conditions();
+    }
+
+    /** Gives an {@code oco} new conditions, and has it wait as if it were new. */
+    void renew(long account, long clientOrderId, Conditions conditions) {
+        int stop = find(account, clientOrderId);
+        read(stop, scratch);
+        remove(stop);
+        add(scratch.with(conditions));
     }
 
     /** The most that it has held, which is also the highest slot. */
@@ -70,7 +99,10 @@ final class WaitingStops {
         stops.set(stop, PAIR, order.pair);
         terms.add(stop, order);
         join(stop, order.side.ordinal(), rank(order.side, order.stopPrice()));
-        if (Traits.has(Traits.of(order), Traits.EXPIRES)) {
+        if (order.isOco()) {
+            stops.set(stop, IS_OCO, 1);
+            ocoCount.add(0, 1);
+        } else if (Traits.has(Traits.of(order), Traits.EXPIRES)) {
             expiries.set(order.account, order.clientOrderId, order.expiresAt());
         }
     }
@@ -84,13 +116,17 @@ final class WaitingStops {
     void remove(int stop) {
         leave(stop);
         terms.remove(stop);
-        expiries.remove(account(stop), clientOrderId(stop));
+        if (isOco(stop)) {
+            ocoCount.add(0, -1);
+        } else {
+            expiries.remove(account(stop), clientOrderId(stop));
+        }
         stops.remove(stop);
     }
 
     /** Whether a trade at the price triggers such a stop. */
-    static boolean isReached(Request order, long price) {
-        return rank(order.side, order.stopPrice()) <= rank(order.side, price);
+    static boolean isReached(Side side, long stopPrice, long price) {
+        return rank(side, stopPrice) <= rank(side, price);
     }
 
     /** Queues the next stop that a trade at the price triggers, and returns whether there was one. */

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import kestrel.protocol.Conditions;
 import kestrel.protocol.Side;
 import kestrel.protocol.market.Indication;
 import kestrel.state.Memory;
@@ -38,7 +39,7 @@ class PriceSearchTest {
         List<OpenOrder> orders = new ArrayList<>();
         for (int left = random.nextInt(6); left > 0; left--) {
             long lots = 1L + random.nextInt(3);
-            orders.add(new OpenOrder(1, 1, pair, side, 1L + random.nextInt(10), lots, lots));
+            orders.add(new OpenOrder(1, 1, pair, side, 1L + random.nextInt(10), lots, lots, false, Conditions.NONE, 0));
             levels.add(pair, side, orders.getLast().price(), lots, 1);
         }
         return orders;

@@ -142,12 +142,26 @@ final class RandomFlow {
             order.quantity = 0;
             order.maxSpend = ++order.locked;
         }
+        if (!isStop && order.tif == TimeInForce.GTC && random.nextInt(stopsOneIn) == 0) {
+            makeOco(order, pair);
+        }
         if (isStop || !order.market) {
             placed.add(isStop ? order.withStop(price(side.opposite())) : order);
         }
         return random.nextInt(4) == 0
                 ? order.with(RequestOptions.NONE.withSelfTrade(pick(List.of(SelfTrade.values()))))
                 : order;
+    }
+
+    private void makeOco(Request order, Pair pair) {
+        long away = 1L + random.nextInt(priceRange);
+        long stopPrice = order.side == Side.BUY ? order.price + away : order.price - away;
+        if (stopPrice > 0 && random.nextBoolean()) {
+            order.orStopLimit(stopPrice, price(order.side.opposite()));
+        } else if (stopPrice > 0) {
+            order.orStopMarket(stopPrice, order.side == Side.BUY ? 1 + random.nextLong(2 * order.locked) : 0);
+        }
+        order.locked = order.lockOn(pair);
     }
 
     private Request quoteOrProtect() {
@@ -191,9 +205,14 @@ final class RandomFlow {
         }
         long price = random.nextBoolean() ? target.price : price(target.side);
         Request replace = new Request().replace(account, ++lastId, pair, target.clientOrderId, price, quantity());
-        if (price == 0 || random.nextInt(target.isStop() ? 2 : 30) == 0) {
+        if (price == 0 || random.nextInt(target.stopPrice() != 0 ? 2 : 30) == 0) {
             replace.withStop(
-                    target.isStop() && random.nextBoolean() ? target.stopPrice() : price(target.side.opposite()));
+                    target.stopPrice() != 0 && random.nextBoolean()
+                            ? target.stopPrice()
+                            : price(target.side.opposite()));
+        }
+        if (random.nextInt(target.conditions().stopLimitPrice() != 0 ? 3 : 40) == 0) {
+            replace.withStopLimit(price(target.side.opposite()));
         }
         replace.side = target.side;
         Pair terms = Stream.concat(pairs.stream(), ended.stream())

@@ -13,6 +13,7 @@ import java.util.stream.Stream;
 import kestrel.protocol.Action;
 import kestrel.protocol.Breaker;
 import kestrel.protocol.CascadeMark;
+import kestrel.protocol.Conditions;
 import kestrel.protocol.Detail;
 import kestrel.protocol.Encoder;
 import kestrel.protocol.FeeRates;
@@ -57,6 +58,9 @@ final class ReferenceShard {
         final Side side;
         final TimeInForce tif;
         final boolean market;
+        /** If so, each of its events has its state. */
+        final boolean cameAsOco;
+
         final SelfTrade selfTrade;
         final long rates;
         final long firm;
@@ -77,7 +81,18 @@ final class ReferenceShard {
         /** Zero while it has no place. */
         long publicId;
 
+        /** For an oco until it enters again: as it is among the stops. */
+        @Nullable
+        Request stop;
+
+        /** The part of its lock that a market buy may not spend. */
+        long spare;
+
         Order(Request request) {
+            cameAsOco = request.isOco();
+            filled = request.get(OrderField.FILLED_LOTS);
+            value = request.get(OrderField.FILLED_VALUE);
+            spare = cameAsOco && request.market && request.side == Side.BUY ? request.locked - request.maxSpend : 0;
             account = request.account;
             id = request.clientOrderId;
             pair = request.pair;
@@ -90,6 +105,14 @@ final class ReferenceShard {
             price = request.price;
             total = request.quantity;
             locked = request.locked;
+        }
+
+        Conditions conditions() {
+            return stop == null ? Conditions.NONE : stop.conditions();
+        }
+
+        OrderState state() {
+            return new OrderState("", price, total, filled, value, conditions());
         }
 
         boolean isOwn(Order other) {
@@ -250,23 +273,25 @@ final class ReferenceShard {
     }
 
     List<OpenOrder> openOrders() {
-        Stream<OpenOrder> stops = stops().map(s -> new OpenOrder(
-                s.account,
-                s.clientOrderId,
-                s.pair,
-                s.side,
-                s.price,
-                s.quantity,
-                s.quantity,
-                false,
-                s.stopPrice(),
-                s.maxSpend));
+        Stream<OpenOrder> stops = stops().filter(s -> !s.isOco())
+                .map(s -> new OpenOrder(
+                        s.account,
+                        s.clientOrderId,
+                        s.pair,
+                        s.side,
+                        s.price,
+                        s.quantity,
+                        s.quantity,
+                        false,
+                        s.conditions(),
+                        s.locked));
         return Stream.concat(describe(resting).stream(), stops).toList();
     }
 
     private static List<OpenOrder> describe(List<Order> orders) {
         return orders.stream()
-                .map(o -> new OpenOrder(o.account, o.id, o.pair, o.side, o.price, o.total, o.open(), o.level))
+                .map(o -> new OpenOrder(
+                        o.account, o.id, o.pair, o.side, o.price, o.total, o.open(), o.level, o.conditions(), o.locked))
                 .toList();
     }
 
@@ -298,6 +323,8 @@ final class ReferenceShard {
         if (request.action == Action.NEW && ended != null) {
             if (request.isStop()) {
                 describeStop(request);
+            } else if (request.isOco()) {
+                out.orderState(OrderState.ofNew(request));
             }
             out.done(Subject.REQUEST, request.side, ended, request.locked);
             return;
@@ -306,12 +333,16 @@ final class ReferenceShard {
             placeStop(request);
             return;
         }
-        if (request.action == Action.NEW && isShutOut(request)) {
-            end(new Order(request), Subject.REQUEST, Outcome.STALE);
-            return;
-        }
         if (request.action == Action.NEW) {
             Order order = new Order(request);
+            if (request.isOco() && !request.isTriggered()) {
+                order.stop = new Request().copyFrom(request);
+                waitingStops.add(order.stop);
+            }
+            if (isShutOut(request) || (order.stop != null && isReached(order.pair, order.side, request.stopPrice()))) {
+                end(order, Subject.REQUEST, isShutOut(request) ? Outcome.STALE : Outcome.WOULD_TRIGGER);
+                return;
+            }
             long allowed = terms(order).protection().maxLots();
             order.most = order.total > 0 ? 0 : allowed > 0 ? allowed : Long.MAX_VALUE;
             arrive(order, Subject.REQUEST);
@@ -328,7 +359,7 @@ final class ReferenceShard {
         Outcome outcome = resting.stream()
                 .filter(o -> o.account == request.account && o.id == request.target && o.pair == request.pair)
                 .findAny()
-                .map(order -> request.action == Action.CANCEL ? cancel(order) : replace(order, request))
+                .map(order -> amend(order, request))
                 .or(() -> stops().filter(s -> s.account == request.account
                                 && s.clientOrderId == request.target
                                 && s.pair == request.pair)
@@ -336,6 +367,14 @@ final class ReferenceShard {
                         .map(stop -> amendStop(stop, request)))
                 .orElse(Outcome.TOO_LATE);
         out.done(Subject.REQUEST, request.side, outcome, outcome == Outcome.APPLIED ? 0 : request.locked);
+    }
+
+    private Outcome amend(Order order, Request request) {
+        Outcome outcome = request.action == Action.CANCEL ? cancel(order) : replace(order, request);
+        if (order.cameAsOco) {
+            out.orderState(order.state());
+        }
+        return outcome;
     }
 
     private boolean isShutOut(Request request) {
@@ -377,7 +416,7 @@ final class ReferenceShard {
     }
 
     private Outcome replaceStop(Request stop, Request request) {
-        if (stop.market != (request.price == 0)) {
+        if (stop.market != (request.price == 0) || request.conditions().stopLimitPrice() != 0) {
             return Outcome.WRONG_TYPE;
         }
         long stopPrice = request.isStop() ? request.stopPrice() : stop.stopPrice();
@@ -409,7 +448,7 @@ final class ReferenceShard {
     }
 
     private void describeStop(Request stop) {
-        out.orderState(new OrderState("", stop.price, stop.quantity, 0, 0, stop.stopPrice()));
+        out.orderState(new OrderState("", stop.price, stop.quantity, 0, 0, stop.conditions()));
     }
 
     private long need(Request stop, long price, long quantity) {
@@ -436,8 +475,35 @@ final class ReferenceShard {
     private void enterStops(int pair) {
         for (Request stop = nextStop(pair); stop != null; stop = nextStop(pair)) {
             forgetStop(stop);
-            run(stop.trigger());
+            run(stop.isOco() ? leaveBook(stop) : stop.trigger());
         }
+    }
+
+    /** Returns the order that an oco enters again as. */
+    private Request leaveBook(Request oco) {
+        Order order = resting.stream().filter(o -> oco.equals(o.stop)).findAny().orElseThrow();
+        resting.remove(order);
+        Conditions conditions = oco.conditions();
+        oco.price = conditions.stopLimitPrice();
+        oco.market = oco.price == 0;
+        oco.tif = oco.market ? TimeInForce.IOC : TimeInForce.GTC;
+        oco.quantity = order.total;
+        oco.locked = order.locked;
+        oco.maxSpend =
+                Math.max(0, conditions.maxSpend() - order.value * terms(order).tickLotUnits());
+        return oco.with(new Conditions(conditions.stopPrice(), true, 0, 0))
+                .with(OrderField.FILLED_LOTS, order.filled)
+                .with(OrderField.FILLED_VALUE, order.value)
+                .trigger();
+    }
+
+    private long need(Order order, long price, long open, Conditions conditions) {
+        long whileItRests = terms(order).paid(order.side, price, open);
+        if (order.side == Side.SELL || open == 0) {
+            return whileItRests;
+        }
+        long unspent = conditions.maxSpend() - order.value * terms(order).tickLotUnits();
+        return Math.max(whileItRests, Math.max(unspent, terms(order).cost(conditions.stopLimitPrice(), open)));
     }
 
     private @Nullable Request nextStop(int pair) {
@@ -462,15 +528,25 @@ final class ReferenceShard {
     }
 
     private Outcome replace(Order order, Request request) {
-        if (request.isStop()) {
+        Conditions before = order.conditions();
+        if ((request.isStop() && !before.isOco())
+                || request.price == 0
+                || (request.conditions().stopLimitPrice() != 0 && before.stopLimitPrice() == 0)) {
             return Outcome.WRONG_TYPE;
         }
+        Conditions after = before.amendedBy(request);
         long open = request.quantity - order.filled;
         boolean keepsPlace = request.price == order.price && request.quantity <= order.total;
-        if (open > 0 && !keepsPlace && isShutOut(request)) {
+        boolean changes = open > 0 && !(keepsPlace && after.equals(before));
+        if (changes && isShutOut(request)) {
             return Outcome.STALE;
         }
-        if (open > 0 && terms(order).paid(order.side, request.price, open) > order.locked + request.locked) {
+        if (changes
+                && after.isOco()
+                && Long.compare(after.stopPrice(), request.price) != (order.side == Side.BUY ? 1 : -1)) {
+            return Outcome.BAD_PRICE;
+        }
+        if (open > 0 && need(order, request.price, open, after) > order.locked + request.locked) {
             return Outcome.SHORT_LOCK;
         }
         if (open > 0
@@ -478,6 +554,13 @@ final class ReferenceShard {
                 && !collects(order.pair)
                 && !makers(order, request.price).isEmpty()) {
             return Outcome.WOULD_CROSS;
+        }
+        if (changes && order.stop != null) {
+            if (isReached(order.pair, order.side, after.stopPrice())) {
+                return Outcome.WOULD_TRIGGER;
+            }
+            forgetStop(order.stop);
+            waitingStops.add(order.stop.with(after));
         }
         order.locked += request.locked;
         if (open <= 0) {
@@ -530,7 +613,7 @@ final class ReferenceShard {
             return;
         }
         for (Order maker = firstLeft(makers); maker != null; maker = firstLeft(makers)) {
-            long affordable = order.locked / terms(order).paid(order.side, maker.price, 1);
+            long affordable = (order.locked - order.spare) / terms(order).paid(order.side, maker.price, 1);
             long lots = Math.min(Math.min(order.open(), maker.open()), affordable);
             if (lots > 0 && isOutsideCollar(order, maker.price, last)) {
                 end(order, subject, Outcome.PRICE_COLLAR);
@@ -604,7 +687,7 @@ final class ReferenceShard {
             endLevel(change, own, Outcome.SELF_TRADE);
             write(change);
         } else if (order.selfTrade != SelfTrade.CANCEL_TAKER) {
-            resting.remove(own);
+            leave(own);
             describeIfTraded(own);
             if (own.account == order.account) {
                 out.ownMakerDone(own.id, own.side, own.locked);
@@ -762,7 +845,8 @@ final class ReferenceShard {
         trade.takerFee = fee(buys ? base : quote, rate(taker, inUncross));
         trade.rebate =
                 inUncross ? 0 : Math.clamp((buys ? base : quote) * -rate(maker, true) / 1_000_000, 0, trade.takerFee);
-        trade.takerReleased = buys && !taker.market ? (taker.price - price) * lots * pair.tickLotUnits() : 0;
+        trade.takerReleased =
+                buys && !taker.market && taker.stop == null ? (taker.price - price) * lots * pair.tickLotUnits() : 0;
         trade.makerReleased = buys ? 0 : (maker.price - price) * lots * pair.tickLotUnits();
         trade.makerLimit = maker.price;
         trade.inUncross = inUncross;
@@ -770,6 +854,20 @@ final class ReferenceShard {
         for (Order order : List.of(maker, taker)) {
             order.filled += lots;
             order.value += lots * price;
+        }
+        if (maker.stop != null) {
+            trade.makerReleased =
+                    maker.locked - (buys ? base : quote) - need(maker, maker.price, maker.open(), maker.conditions());
+        }
+        if (taker.stop != null && inUncross) {
+            trade.takerReleased =
+                    taker.locked - (buys ? quote : base) - need(taker, taker.price, taker.open(), taker.conditions());
+        }
+        if (taker.cameAsOco) {
+            out.orderState(taker.state());
+        }
+        if (maker.cameAsOco) {
+            out.makerState(maker.state());
         }
         trade.totals.set(maker.filled, maker.value, taker.filled, taker.value);
         if (inUncross) {
@@ -799,8 +897,8 @@ final class ReferenceShard {
         if (maker.open() == 0) {
             end(maker, Subject.MAKER, Outcome.FILLED);
         } else if (!inUncross && maker.lotsThatFit(price) == 0) {
-            resting.remove(maker);
-            out.makerState(new OrderState("", maker.price, maker.total, maker.filled, maker.value));
+            leave(maker);
+            out.makerState(maker.state());
             out.done(Subject.MAKER, maker.side, Outcome.OVERFLOW, maker.locked);
         }
         if (inUncross && taker.open() == 0) {
@@ -1005,7 +1103,7 @@ final class ReferenceShard {
 
     private boolean isTooSmall(Order order, long best) {
         Pair pair = terms(order);
-        long lots = Math.min(order.open(), order.locked / pair.paid(order.side, best, 1));
+        long lots = Math.min(order.open(), (order.locked - order.spare) / pair.paid(order.side, best, 1));
         return pair.cost(best, lots) < pair.protection().minValueUnits();
     }
 
@@ -1053,7 +1151,7 @@ final class ReferenceShard {
     }
 
     private void reportResting(Order order) {
-        long needed = terms(order).paid(order.side, order.price, order.open());
+        long needed = need(order, order.price, order.open(), order.conditions());
         describeIfTraded(order);
         if (order.publicId == 0) {
             order.publicId = 100 * lastPairSeq(order.pair);
@@ -1065,16 +1163,25 @@ final class ReferenceShard {
     }
 
     private void end(Order order, Subject subject, Outcome outcome) {
-        resting.remove(order);
-        if (outcome != Outcome.FILLED) {
+        leave(order);
+        if (subject == Subject.MAKER && order.cameAsOco) {
+            out.makerState(order.state());
+        } else if (outcome != Outcome.FILLED || order.cameAsOco) {
             describeIfTraded(order);
         }
         out.done(subject, order.side, outcome, order.locked);
     }
 
+    private void leave(Order order) {
+        resting.remove(order);
+        if (order.stop != null) {
+            forgetStop(order.stop);
+        }
+    }
+
     private void describeIfTraded(Order order) {
-        if (order.filled > 0) {
-            out.orderState(new OrderState("", order.price, order.total, order.filled, order.value));
+        if (order.filled > 0 || order.cameAsOco) {
+            out.orderState(order.state());
         }
     }
 

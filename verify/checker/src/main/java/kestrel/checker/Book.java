@@ -274,6 +274,10 @@ final class Book {
         orders.set(order, FILLED_VALUE, orders.get(order, FILLED_VALUE) + price * lots);
     }
 
+    long filledValue(int order) {
+        return orders.get(order, FILLED_VALUE);
+    }
+
     long lotsThatFit(int order, long price) {
         return Money.lotsThatFit(orders.get(order, FILLED_VALUE), price);
     }

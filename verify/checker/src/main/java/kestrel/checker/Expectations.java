@@ -10,8 +10,11 @@ final class Expectations {
     private final Reports reports;
     private final Ladders ladders;
     private final Pulls pulls;
+    private final Stops stops;
 
-    Expectations(Pair pair, Book book, Workspace workspace, Reports reports, Ladders ladders, Pulls pulls) {
+    Expectations(
+            Pair pair, Book book, Workspace workspace, Reports reports, Ladders ladders, Pulls pulls, Stops stops) {
+        this.stops = stops;
         this.pair = pair;
         this.book = book;
         this.workspace = workspace;
@@ -23,13 +26,30 @@ final class Expectations {
     /** Ends a resting order with an effect of its own. */
     void takeOff(Request cause, int order, Effect release, Outcome outcome) {
         release.on(pair, cause.pairSeq, book.side(order));
-        release.released = Money.lock(pair, book.side(order), book.price(order), book.open(order));
+        release.released = lockOf(order);
         release.closedId = book.isLevel(order) ? 0 : book.id(order);
         workspace.emit(release);
         endResting(cause, order, outcome);
     }
 
+    long lockOf(int order) {
+        return lockAfter(order, 0, 0);
+    }
+
+    /** What a resting order needs once it has traded so many more lots. */
+    long lockAfter(int order, long price, long lots) {
+        long open = book.open(order) - lots;
+        if (book.isLevel(order)) {
+            return Money.lock(pair, book.side(order), book.price(order), open);
+        }
+        long value = book.filledValue(order) + price * lots;
+        return stops.lock(book.account(order), book.id(order), book.side(order), book.price(order), open, value);
+    }
+
     void endResting(Request cause, int order, Outcome outcome) {
+        if (!book.isLevel(order)) {
+            stops.onEnded(book.account(order), book.id(order));
+        }
         Event done = eventOfResting(Event.Kind.DONE, cause, order);
         done.outcome = outcome;
         reports.expected(done);
@@ -75,6 +95,7 @@ final class Expectations {
     }
 
     void done(Request request, long account, long id, Outcome outcome) {
+        stops.onEnded(account, id);
         Event done = event(Event.Kind.DONE, request, account, id);
         done.outcome = outcome;
         reports.expected(done);

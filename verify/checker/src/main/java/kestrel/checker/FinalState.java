@@ -11,7 +11,7 @@ public interface FinalState {
     /** The same for every level of a quote. */
     void openLevel(long account, long id, int pair, Level level);
 
-    /** A stop that has yet to enter its book. A {@code stop_market} has no price. */
+    /** A stop that has yet to enter its book. A {@code stop_market} has no price. An {@code oco} that has not been triggered is both this and an open order. */
     void openStop(long account, long id, int pair, Level terms, long stopPrice);
 
     /** Every trade of the ledger, in the ledger's order within each pair. A negative maker's fee is a rebate. */

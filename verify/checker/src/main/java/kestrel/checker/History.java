@@ -31,6 +31,9 @@ public interface History {
     /** Gives a stop price to the next order or replace, or makes the next {@link #resting} a {@code waiting}. */
     void nextHasStop(long stopPrice);
 
+    /** Follows {@link #nextHasStop}, and makes the next limit order an {@code oco}, or gives the next replace a stop limit price. Zero is none. */
+    void nextIsOco(long stopLimitPrice, long maxSpend);
+
     /** The stop's events as it enters the book follow, under this number. */
     void triggered(long account, long id, int pair, long pairSeq);
 

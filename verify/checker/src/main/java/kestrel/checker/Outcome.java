@@ -22,5 +22,7 @@ public enum Outcome {
     WRONG_TYPE,
     OVERFLOW,
     /** The listing that it was made for has been relisted or delisted. */
-    PAIR_ENDED
+    PAIR_ENDED,
+    /** Of a replace that would leave an {@code oco} with its prices out of order. */
+    BAD_PRICE
 }

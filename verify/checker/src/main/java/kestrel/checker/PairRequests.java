@@ -364,8 +364,15 @@ final class PairRequests {
                 if (order == Table.NONE || inFlight.oldest(request.account, request.target) != null) {
                     return;
                 }
+                Oco oco = rules.stops.findOco(request.account, request.target);
+                if (oco != null && oco.stopLimitPrice != 0 && request.stopLimitPrice == 0) {
+                    // It needs what any replace in flight has asked for.
+                    return;
+                }
                 side = rules.book.side(order);
-                needed = Money.lock(rules.pair, side, request.price, request.quantity);
+                needed = oco == null
+                        ? Money.lock(rules.pair, side, request.price, request.quantity)
+                        : oco.lockFor(request.stopLimitPrice, rules.pair, side, request.price, request.quantity, 0);
             }
             if (needed > 0) {
                 workspace.ask(
@@ -440,6 +447,7 @@ final class PairRequests {
         return event.outcome == Outcome.APPLIED
                 || event.outcome == Outcome.TOO_LATE
                 || event.outcome == Outcome.WRONG_TYPE
+                || event.outcome == Outcome.BAD_PRICE
                 || event.outcome == Outcome.SHORT_LOCK;
     }
 

@@ -176,6 +176,10 @@ final class PairStage implements Sink {
         request.validUntil = Header.optional(words, at, Header.OPTIONS + 3);
         request.sentMicros = Header.optional(words, at, Header.OPTIONS + 4);
         request.stopPrice = request.action == Action.QUOTE ? 0 : Header.optional(words, at, Header.STOP_PRICE);
+        boolean hasOcoTerms = request.action != Action.QUOTE && Header.length(words[at]) > Header.OCO;
+        request.isOco = hasOcoTerms && request.action != Action.REPLACE;
+        request.stopLimitPrice = hasOcoTerms ? words[at + Header.OCO] : 0;
+        request.ocoMaxSpend = hasOcoTerms ? words[at + Header.OCO + 1] : 0;
         if (request.action == Action.QUOTE) {
             readQuote(request, words, at);
         } else if (request.action == Action.PROTECT) {

@@ -105,7 +105,7 @@ final class Reconciliation implements FinalState {
         if (desk != null
                 && stop != null
                 && stop.stopPrice == stopPrice
-                && terms.equals(new Level(stop.side, stop.price, stop.quantity))) {
+                && (stop.isOfOco || terms.equals(new Level(stop.side, stop.price, stop.quantity)))) {
             desk.rules.stops.remove(stop);
         } else {
             violations.add(

@@ -22,6 +22,9 @@ final class Request {
     long target;
     long maxSpend;
     long stopPrice;
+    boolean isOco;
+    long stopLimitPrice;
+    long ocoMaxSpend;
     boolean once;
     boolean isRetry;
     boolean isMarkedByApi;
@@ -110,6 +113,6 @@ final class Request {
             default -> action + " " + side + " " + quantity + " at " + price;
         };
         return "account " + account + " request " + id + " (" + terms + (stopPrice == 0 ? "" : ", from " + stopPrice)
-                + ")";
+                + (isOco ? ", oco" : "") + (stopLimitPrice == 0 ? "" : ", then at " + stopLimitPrice) + ")";
     }
 }

@@ -1,6 +1,7 @@
 package kestrel.checker;
 
 import kestrel.checker.accounts.Effect;
+import org.jspecify.annotations.Nullable;
 
 /** The trading rules for one listing of a pair: runs an accepted request, and says what must be reported and moved. */
 final class Rules {
@@ -41,7 +42,7 @@ final class Rules {
         ladders = new Ladders(pair, book, workspace, reports, lineage);
         protection = new MakerProtection(pair, workspace, ladders, reports, lineage);
         quotes = new QuoteRules(pair, book, workspace, reports, ladders, protection, pulls, phases, lineage);
-        expect = new Expectations(pair, book, workspace, reports, ladders, pulls);
+        expect = new Expectations(pair, book, workspace, reports, ladders, pulls, stops);
         trading = new TradeRules(pair, book, workspace, reports, expect, stops, protection, phases, lineage);
         overflows = new OverflowRules(book, workspace, expect, ladders, phases);
         origin = trading.origin;
@@ -154,6 +155,9 @@ final class Rules {
 
     /** What a new order must lock, or 0 for a market buy that takes all that is available. */
     long lockOf(Request order) {
+        if (order.isOco) {
+            return new Oco(order).lockFor(order.stopLimitPrice, pair, order.side, order.price, order.quantity, 0);
+        }
         return order.action == Action.MARKET && order.side == Side.BUY
                 ? order.maxSpend
                 : Money.lock(pair, order.side, order.price, order.quantity);
@@ -181,7 +185,7 @@ final class Rules {
             return;
         }
         int order = book.find(removal.account, removal.target);
-        Stop stop = stops.find(removal.account, removal.target);
+        Stop stop = order != Table.NONE ? null : stops.find(removal.account, removal.target);
         if (stop != null) {
             origin.set(stop.origin);
         } else if (order != Table.NONE) {
@@ -248,6 +252,8 @@ final class Rules {
             trading.end(order, order.id, effect.locked, Outcome.PAIR_ENDED);
         } else if (order.staleAtOnce) {
             trading.end(order, order.id, effect.locked, Outcome.STALE);
+        } else if (order.isOco) {
+            placeOco(order);
         } else if (order.stopPrice != 0) {
             placeStop(order, lock);
         } else {
@@ -262,7 +268,7 @@ final class Rules {
             expect.violation(Promise.LOCKS, request, "locked " + request.locked);
             effect.locked = 0;
         }
-        Stop stop = stops.find(request.account, request.target);
+        Stop stop = order != Table.NONE ? null : stops.find(request.account, request.target);
         if (stop != null) {
             return amendStop(request, stop);
         }
@@ -275,7 +281,7 @@ final class Rules {
         }
         expect.meet(request, order);
         effect.on(pair, request.pairSeq, book.side(order));
-        long held = Money.lock(pair, effect.side, book.price(order), book.open(order));
+        long held = expect.lockOf(order);
         return request.action == Action.CANCEL ? cancel(request, order, held) : replace(request, order, held);
     }
 
@@ -291,7 +297,15 @@ final class Rules {
         Side side = effect.side;
         long whole = Money.lock(pair, side, request.price, request.quantity);
         effect.released = effect.locked;
-        if (request.stopPrice != 0) {
+        Oco oco = stops.findOco(request.account, request.target);
+        Stop stop = oco == null ? null : oco.stop;
+        if (oco != null) {
+            oco.dearestLimit = Math.max(oco.dearestLimit, request.stopLimitPrice);
+        }
+        boolean isOtherType = (oco == null || stop == null)
+                ? request.stopPrice != 0 || request.stopLimitPrice != 0
+                : request.price == 0 || (oco.stopLimitPrice == 0 && request.stopLimitPrice != 0);
+        if (isOtherType) {
             book.touch(order);
             return Outcome.WRONG_TYPE;
         }
@@ -300,13 +314,23 @@ final class Rules {
                     Promise.TRADING_RULES, request, "was accepted with terms that are not positive or overflow");
             return request.outcome;
         }
+        if (oco != null) {
+            long limit = book.touched(order) || request.stopLimitPrice == 0 ? oco.dearestLimit : request.stopLimitPrice;
+            whole = oco.lockFor(limit, pair, side, request.price, request.quantity, 0);
+        }
         judgeLock(request, book.touched(order), held, whole);
         book.touch(order);
         long open = request.quantity - (book.total(order) - book.open(order));
         if (open <= 0) {
             return cancel(request, order, held);
         }
-        long needed = Money.lock(pair, side, request.price, open);
+        if (oco != null && stop != null) {
+            Outcome failure = changeOco(request, order, oco, stop, open, held);
+            if (failure != null) {
+                return failure;
+            }
+        }
+        long needed = stops.lock(request.account, request.target, side, request.price, open, book.filledValue(order));
         boolean crosses = book.postOnly(order) && !phases.collects() && trading.crosses(side, request.price);
         boolean shrinks = request.price == book.price(order) && request.quantity <= book.total(order);
         if (!shrinks && request.outcome == Outcome.STALE) {
@@ -335,6 +359,49 @@ final class Rules {
             book.resize(moved, request.quantity, book.open(moved));
         }
         return Outcome.APPLIED;
+    }
+
+    /** By the rules of a stop. Those of an order follow, and can then no longer fail. Returns null unless the replace fails. */
+    private @Nullable Outcome changeOco(Request replace, int order, Oco oco, Stop stop, long open, long held) {
+        long stopPrice = replace.stopPrice == 0 ? stop.stopPrice : replace.stopPrice;
+        long limit = replace.stopLimitPrice == 0 ? oco.stopLimitPrice : replace.stopLimitPrice;
+        if (replace.price == book.price(order)
+                && stopPrice == stop.stopPrice
+                && limit == oco.stopLimitPrice
+                && replace.quantity <= book.total(order)) {
+            return null;
+        }
+        long needed = oco.lockFor(limit, pair, stop.side, replace.price, open, book.filledValue(order));
+        if (replace.outcome == Outcome.STALE) {
+            return Outcome.STALE;
+        } else if (!Oco.arePricesInOrder(stop.side, replace.price, stopPrice)) {
+            return Outcome.BAD_PRICE;
+        } else if (needed == Money.OVERFLOW || needed - held > effect.locked) {
+            return Outcome.SHORT_LOCK;
+        } else if (Stops.isReached(stop.side, stopPrice, trading.lastPrice)) {
+            return Outcome.WOULD_TRIGGER;
+        }
+        stops.remove(stop);
+        stop.stopPrice = stopPrice;
+        oco.stopLimitPrice = limit;
+        stops.add(stop);
+        return null;
+    }
+
+    private void placeOco(Request order) {
+        boolean needsMaxSpend = order.side == Side.BUY && order.stopLimitPrice == 0;
+        if (order.action != Action.GTC
+                || !Oco.arePricesInOrder(order.side, order.price, order.stopPrice)
+                || order.stopLimitPrice < 0
+                || needsMaxSpend != (order.ocoMaxSpend > 0)) {
+            expect.violation(Promise.STOPS, order, "was accepted with terms that no oco may have");
+        }
+        if (Stops.isReached(order.side, order.stopPrice, trading.lastPrice)) {
+            trading.end(order, order.id, effect.locked, Outcome.WOULD_TRIGGER);
+        } else {
+            stops.addOco(order);
+            effect.rests = trading.execute(order, order.id, order.action, order.quantity, effect.locked) != Table.NONE;
+        }
     }
 
     private void judgeLock(Request replace, boolean touched, long held, long whole) {
@@ -373,7 +440,7 @@ final class Rules {
         boolean touched = stop.touched;
         stop.touched = true;
         effect.released = effect.locked;
-        if ((stop.action == Action.MARKET) != (request.price == 0)) {
+        if ((stop.action == Action.MARKET) != (request.price == 0) || request.stopLimitPrice != 0) {
             return Outcome.WRONG_TYPE;
         }
         long held = stop.lock(pair);
@@ -425,6 +492,24 @@ final class Rules {
         entry.price = stop.price;
         expect.meet(entry, stop);
         origin.set(stop.origin);
+        Action action = stop.action;
+        long total = stop.quantity;
+        long open = total;
+        long held = stop.lock(pair);
+        long spendable = held;
+        Oco oco = stops.findOco(stop.account, stop.id);
+        if (oco != null) {
+            int resting = book.find(stop.account, stop.id);
+            book.readOrigin(resting, origin);
+            entry.price = oco.stopLimitPrice;
+            action = entry.price == 0 ? Action.MARKET : Action.GTC;
+            total = book.total(resting);
+            open = book.open(resting);
+            held = expect.lockOf(resting);
+            spendable = oco.maxSpend == 0 ? held : oco.unspent(pair, origin.filledValue);
+            oco.stop = null;
+            expect.leave(resting);
+        }
         effect.reset(entry.account, entry.sentTick, entry.resultTick, entry.resultTick);
         effect.on(pair, entry.pairSeq, stop.side);
         trading.savedByEntry = 0;
@@ -432,22 +517,24 @@ final class Rules {
         boolean expires = entry.venueMicros >= origin.expiresAt
                 && trading.endsByExpiry(entry, stop.id, origin.expiresAt, Outcome.EXPIRED);
         // Only an uncross can trigger a stop in a pair that takes no other orders than post-only ones.
-        boolean shutOut = followsUncross && entry.staleAtOnce && stop.action != Action.POST_ONLY;
+        boolean shutOut = followsUncross && entry.staleAtOnce && action != Action.POST_ONLY;
         int order;
         if (expires) {
-            order = trading.endAtExpiry(entry, stop.id, stop.action, stop.lock(pair), Outcome.EXPIRED);
+            order = trading.endAtExpiry(entry, stop.id, action, spendable, Outcome.EXPIRED);
         } else if (shutOut) {
-            order = trading.end(entry, stop.id, stop.lock(pair), Outcome.STALE);
+            order = trading.end(entry, stop.id, spendable, Outcome.STALE);
         } else {
-            order = trading.execute(entry, stop.id, stop.action, stop.quantity, stop.lock(pair));
+            order = trading.execute(entry, stop.id, action, open, spendable);
         }
         if (order == Table.NONE) {
             effect.closedId = stop.id;
+        } else if (oco != null) {
+            book.resize(order, total, book.open(order));
         } else if (stop.touched) {
             book.touch(order);
         }
         // Each fill has moved its own money, as a maker's does, since no read waits for the last.
-        effect.released -= trading.savedByEntry;
+        effect.released += held - spendable - trading.savedByEntry;
         effect.paid = 0;
         effect.received = 0;
         workspace.emit(effect);

@@ -1,11 +1,12 @@
 package kestrel.checker;
 
-/** An order that has yet to enter its book. */
+/** An order that has yet to enter its book, or the trigger of an {@link Oco}, which has the terms that it was placed with. */
 final class Stop {
     final long account;
     final long id;
     final Action action;
     final Side side;
+    final boolean isOfOco;
     final Book.Origin origin = new Book.Origin();
     private final long maxSpend;
     long price;
@@ -28,6 +29,7 @@ final class Stop {
         id = order.id;
         action = order.action;
         side = order.side;
+        isOfOco = order.isOco;
         origin.set(order);
         maxSpend = order.maxSpend;
         price = order.price;

@@ -2,6 +2,7 @@ package kestrel.checker;
 
 import java.util.Collection;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
@@ -22,6 +23,7 @@ final class Stops {
     private final NavigableSet<Stop> sells = new TreeSet<>(
             Comparator.<Stop>comparingLong(stop -> -stop.stopPrice).thenComparingLong(stop -> stop.age));
     private final SequencedSet<Stop> queue = new LinkedHashSet<>();
+    private final Map<Name, Oco> ocos = new HashMap<>();
     private long ages;
 
     Stops(Pair pair, Workspace workspace) {
@@ -37,6 +39,33 @@ final class Stops {
     @Nullable
     Stop find(long account, long id) {
         return open.isEmpty() ? null : open.get(new Name(account, id));
+    }
+
+    /** Null unless the open order came as one. */
+    @Nullable
+    Oco findOco(long account, long id) {
+        return ocos.isEmpty() ? null : ocos.get(new Name(account, id));
+    }
+
+    void addOco(Request order) {
+        Oco oco = new Oco(order);
+        oco.stop = new Stop(order);
+        ocos.put(new Name(order.account, order.id), oco);
+        add(oco.stop);
+    }
+
+    /** For any order. One way's end is the other's too. */
+    void onEnded(long account, long id) {
+        Oco oco = ocos.isEmpty() ? null : ocos.remove(new Name(account, id));
+        if (oco != null && oco.stop != null) {
+            remove(oco.stop);
+        }
+    }
+
+    /** What an order needs that rests on these terms. */
+    long lock(long account, long id, Side side, long price, long lots, long filledValue) {
+        Oco oco = findOco(account, id);
+        return oco == null ? Money.lock(pair, side, price, lots) : oco.lock(pair, side, price, lots, filledValue);
     }
 
     Collection<Stop> all() {

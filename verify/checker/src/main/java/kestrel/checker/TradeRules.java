@@ -217,7 +217,7 @@ final class TradeRules {
         if (Money.lotsThatFit(origin.filledValue, limit) == 0) {
             return end(request, id, held, Outcome.OVERFLOW);
         }
-        effect.released = held - effect.paid - Money.lock(pair, side, limit, open);
+        effect.released = held - effect.paid - stops.lock(request.account, id, side, limit, open, origin.filledValue);
         resting(request, id, open);
         int order = book.add(request.account, id, side, action == Action.POST_ONLY, limit, open, origin);
         if (origin.expiresAt != 0) {
@@ -371,7 +371,7 @@ final class TradeRules {
         fill.passive = true;
         fill.closes = closes && !book.isLevel(order);
         fill.venueMicros = cause.step == null ? 0 : cause.venueMicros;
-        fill.saved = Money.lock(pair, side, book.price(order), lots) - Money.lock(pair, side, price, lots);
+        fill.saved = expect.lockOf(order) - expect.lockAfter(order, price, lots) - Money.lock(pair, side, price, lots);
         fill.rebate = Math.max(0, -fee);
         reports.expected(fill.terms(side, price, lots).trade(trades.count(), Math.max(0, fee)));
         if (closes) {

@@ -51,6 +51,7 @@ class RandomHistoriesTest {
                                 Outcome.PAIR_ENDED,
                                 Outcome.WOULD_TRIGGER,
                                 Outcome.WRONG_TYPE,
+                                Outcome.BAD_PRICE,
                                 Outcome.OVERFLOW))
                         .stream()
                         .map(Outcome::name)

@@ -107,6 +107,11 @@ final class Script {
                 history.nextHasStop(n(1));
                 play(line.split(" ", 3)[2], history);
             }
+            case "oco" -> {
+                history.nextHasStop(n(1));
+                history.nextIsOco(n(2), n(3));
+                play(line.split(" ", 5)[4], history);
+            }
             case "triggered" -> history.triggered(n(1), n(2), i(3), n(4));
             case "cancel" -> history.sentCancel(n(1), n(2), i(3), n(4));
             case "replace" -> history.sentReplace(n(1), n(2), i(3), n(4), n(5), n(6));

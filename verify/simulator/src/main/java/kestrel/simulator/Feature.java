@@ -21,6 +21,8 @@ public enum Feature {
     RELIST,
     /** Traders and FIX sessions buy by amount. */
     AMOUNTS,
+    /** Traders place and replace {@code oco}s. */
+    OCO,
     /** Healthy leaders are deposed many times a second. */
     WRONG_ELECTIONS;
 

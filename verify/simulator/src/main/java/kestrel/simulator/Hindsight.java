@@ -17,6 +17,7 @@ import kestrel.protocol.Decoder;
 import kestrel.protocol.LadderChange;
 import kestrel.protocol.LaneRecord;
 import kestrel.protocol.LevelList;
+import kestrel.protocol.OrderState;
 import kestrel.protocol.Outcome;
 import kestrel.protocol.Removal;
 import kestrel.protocol.Request;
@@ -207,7 +208,7 @@ final class Hindsight {
                 Report entering = event(Event.TRIGGERED, request.account, request.clientOrderId, request.side);
                 entering.request = request;
                 entering.price = request.price;
-                entering.quantity = request.quantity;
+                entering.quantity = OrderState.ofNew(request).open();
                 judgeIfOwn(entering);
             } else if (accounts.contains(request.account) && request.action != Action.REMOVE) {
                 accept(request);

@@ -41,6 +41,7 @@ final class RequestMix {
     private final boolean reusesIds;
     private final boolean quotes;
     private final boolean stops;
+    private final boolean ocos;
     private final boolean amounts;
     private final boolean limitsValue;
     private long lastId;
@@ -49,6 +50,7 @@ final class RequestMix {
         reusesIds = controls.used();
         quotes = controls.has(Feature.QUOTES);
         stops = controls.has(Feature.STOPS);
+        ocos = controls.has(Feature.OCO);
         amounts = controls.has(Feature.AMOUNTS);
         limitsValue = controls.has(Feature.TERMS);
         this.random = random;
@@ -68,6 +70,9 @@ final class RequestMix {
 
     Request next() {
         Request request = draw();
+        if (ocos && request.isPriced() && !request.market && request.tif == TimeInForce.GTC && random.nextBoolean()) {
+            return request.action == Action.NEW ? asOco(request) : withPricesOfOco(request);
+        }
         if (!stops || !request.isPriced() || random.nextInt(3) > 0) {
             return request;
         }
@@ -77,6 +82,22 @@ final class RequestMix {
             targets.add(new Order(request.account, request.clientOrderId, request.pair));
         }
         return request.withStop(price());
+    }
+
+    /** Its stop price is mostly on the side that it must be on. */
+    private Request asOco(Request order) {
+        long away = random.nextInt(20) == 0 ? 0 : random.nextInt(1, 2 * SPREAD_TICKS);
+        long stopPrice = order.side == Side.BUY ? order.price + away : order.price - away;
+        return random.nextBoolean()
+                ? order.orStopLimit(stopPrice, price())
+                : order.orStopMarket(stopPrice, order.side == Side.BUY ? MIDDLE_TICKS * lots() : 0);
+    }
+
+    private Request withPricesOfOco(Request replace) {
+        if (random.nextBoolean()) {
+            replace.withStopLimit(price());
+        }
+        return random.nextBoolean() ? replace.withStop(price()) : replace;
     }
 
     private Request draw() {

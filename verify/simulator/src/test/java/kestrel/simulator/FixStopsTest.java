@@ -44,6 +44,39 @@ class FixStopsTest extends FixScene {
         assertThat(firm.send(status("a")).expect("150=I|39=4|40=2")).doesNotContainKey(99);
     }
 
+    @Test
+    void anOcoHasBothWaysInItsReportsUntilItEntersAgain() {
+        String bothWays = "|40=2|44=5|99=12|355=stop_limit_price=13";
+        firm.send(buy("a", 1, 3, 5) + "|9007=Y|99=12|9008=13").expectOnly("150=0|636=Y" + bothWays);
+        bobSells(1, 5);
+        firm.expectOnly("150=F|14=1" + bothWays);
+        firm.logOut();
+        firm.logOn(1, "").send(status("a")).expectOnly("150=I|39=1" + bothWays);
+
+        firm.send(buy("first", 1, 1, 12)).expectOnly("150=0");
+        bobSells(1, 12);
+
+        firm.expect("150=F|11=first");
+        assertThat(firm.expect("150=D|11=a|39=1|40=2|44=13|38=3|14=1|6=5|636=Y"))
+                .doesNotContainKeys(99, 355);
+        firm.send(status("a")).expectOnly("150=I|39=1|44=13|14=1");
+    }
+
+    @Test
+    void aReplaceMovesAnOcosPrices() {
+        firm.send(buy("a", 1, 3, 5) + "|9007=Y|99=12|9008=13").expectOnly("150=0");
+
+        firm.send(replace("b", "a", 1, "6") + "|9007=Y|99=14").expectOnly("150=5|44=6|99=14|355=stop_limit_price=13");
+        firm.send(replace("c", "b", 1, "14")).expectOnly("35=9|58=bad_price pair_seq=3 locked=10 asset=Y symbol=A");
+    }
+
+    @Test
+    void aLimitOrderIsNoOcoUnlessItSaysSo() {
+        firm.send(buy("a", 1, 3, 5) + "|99=12").expectOnly("35=3|371=99");
+        firm.send(buy("b", 1, 3, 5) + "|9008=13").expectOnly("35=3|371=9008");
+        firm.send(buy("c", 1, 3, 5) + "|9007=Y|99=12").expectOnly("150=8|58=bad_amount");
+    }
+
     private static String buyStop(String id, long stopPrice) {
         return buy(id, 1, 1, 5).replace("|40=2", "|40=4") + "|99=" + stopPrice;
     }

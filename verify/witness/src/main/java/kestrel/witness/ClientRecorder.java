@@ -20,6 +20,7 @@ import kestrel.client.Event;
 import kestrel.client.Report;
 import kestrel.client.TransferBatch;
 import kestrel.protocol.Action;
+import kestrel.protocol.Conditions;
 import kestrel.protocol.OrderField;
 import kestrel.protocol.Outcome;
 import kestrel.protocol.Pair;
@@ -103,7 +104,11 @@ public final class ClientRecorder {
                 history.nextIsMarkedByApi();
             }
             if (request.isPriced()) {
-                history.nextHasStop(request.stopPrice());
+                Conditions conditions = request.conditions();
+                history.nextHasStop(conditions.stopPrice());
+                if (conditions.isOco() || conditions.stopLimitPrice() != 0) {
+                    history.nextIsOco(conditions.stopLimitPrice(), conditions.maxSpend());
+                }
             }
             if (request.isRetry()) {
                 history.nextIsRetry();

@@ -95,6 +95,8 @@ public final class Closing {
                     order.pair(),
                     terms,
                     order.state().stopPrice());
+        }
+        if (order.state().waits()) {
             return;
         }
         state.openOrder(

@@ -14,6 +14,7 @@ import kestrel.client.Client;
 import kestrel.client.Event;
 import kestrel.client.Report;
 import kestrel.protocol.Action;
+import kestrel.protocol.Conditions;
 import kestrel.protocol.Detail;
 import kestrel.protocol.Ladder;
 import kestrel.protocol.OrderState;
@@ -60,7 +61,7 @@ public final class Statements {
         Order(Request placed) {
             tracked = placed.isTracked();
             expiresAt = placed.expiresAt();
-            state = new OrderState(placed.label().toString(), placed.price, placed.quantity, 0, 0, placed.stopPrice());
+            state = new OrderState(placed.label().toString(), placed.price, placed.quantity, 0, 0, placed.conditions());
         }
     }
 
@@ -175,15 +176,19 @@ public final class Statements {
         OrderState was = order.state;
         long price = was.price();
         long total = was.total();
-        long stopPrice = report.event == Event.TRIGGERED ? 0 : was.stopPrice();
+        Conditions conditions = was.conditions();
+        if (report.event == Event.TRIGGERED) {
+            price = conditions.isOco() ? conditions.stopLimitPrice() : price;
+            conditions = Conditions.NONE;
+        }
         if (request != null && ofRequest && request.action == Action.REPLACE && report.outcome != Outcome.CANCELLED) {
             price = request.price;
             total = request.quantity;
-            stopPrice = request.isStop() ? request.stopPrice() : stopPrice;
+            conditions = conditions.amendedBy(request);
         }
         long lots = report.event == Event.FILL ? report.quantity : 0;
         long value = was.filledValue() + lots * report.price;
-        order.state = new OrderState(was.label(), price, total, was.filled() + lots, value, stopPrice);
+        order.state = new OrderState(was.label(), price, total, was.filled() + lots, value, conditions);
         boolean stated = order.tracked
                 || was.waits()
                 || (order.state.filled() > 0 && report.outcome != Outcome.FILLED)
@@ -257,7 +262,7 @@ public final class Statements {
                     was.total(),
                     was.filled(),
                     was.filledValue(),
-                    was.stopPrice());
+                    was.conditions());
             addVersion(done, place, order, replace.side);
         }
     }
@@ -315,7 +320,8 @@ public final class Statements {
                         reported.total(),
                         reported.filled(),
                         reported.filledValue(),
-                        reported.stopPrice()));
+                        // A receipt has room only for those of a waiting stop.
+                        reported.waits() ? reported.conditions() : Conditions.NONE));
     }
 
     private void check(ToldFills told) {

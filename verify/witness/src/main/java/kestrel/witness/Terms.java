@@ -103,6 +103,7 @@ public final class Terms {
             case BELOW_MIN_VALUE -> Outcome.BELOW_MIN_VALUE;
             case BREAKER -> Outcome.BREAKER;
             case WOULD_TRIGGER -> Outcome.WOULD_TRIGGER;
+            case BAD_PRICE -> Outcome.BAD_PRICE;
             case WRONG_TYPE -> Outcome.WRONG_TYPE;
             case OVERFLOW -> Outcome.OVERFLOW;
             case AUCTION -> Outcome.AUCTION;

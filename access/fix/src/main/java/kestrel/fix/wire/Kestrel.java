@@ -30,6 +30,12 @@ public final class Kestrel {
     /** In place of the quantity: a limit across all the pairs with a symbol's quote asset. */
     public static final int PROTECTION_VALUE = 9006;
 
+    /** On a limit order or its replace, with StopPx: Y makes it an {@code oco}. */
+    public static final int OCO = 9007;
+
+    /** With that: the price at which it enters again. */
+    public static final int STOP_LIMIT_PRICE = 9008;
+
     /** A TestRequest whose id starts with this is answered after the reports of all that the venue has accepted. */
     public static final String SYNC_PREFIX = "sync";
 
@@ -41,6 +47,8 @@ public final class Kestrel {
             case CANCEL_ON_DISCONNECT, ACCOUNTS -> type != FIX44MsgTypes.Logon;
             case SELF_TRADE -> type != FIX44MsgTypes.NewOrderSingle;
             case PROTECTION_QUANTITY, PROTECTION_WINDOW, PROTECTION_VALUE -> type != FIX44MsgTypes.MassQuote;
+            case OCO, STOP_LIMIT_PRICE ->
+                type != FIX44MsgTypes.NewOrderSingle && type != FIX44MsgTypes.OrderCancelReplaceRequest;
             default -> false;
         };
     }

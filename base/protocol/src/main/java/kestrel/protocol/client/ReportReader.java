@@ -165,6 +165,7 @@ public final class ReportReader {
                 detail = code < Detail.values().length ? Detail.values()[code] : null;
             }
             case ReportRecord.REBATE_KIND -> nextRebate = blob.varint();
+            case ReportRecord.CONDITIONS_KIND -> states.readConditionsOfNext(blob);
             case ReportRecord.KEPT_PLACE_KIND -> keptId = blob.signed();
             case ReportRecord.FIRM_DONE_KIND -> {
                 makerAccount = blob.varint();

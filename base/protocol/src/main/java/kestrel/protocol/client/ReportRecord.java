@@ -50,6 +50,9 @@ public enum ReportRecord {
     /** As {@link #FIRM_DONE_KIND}, for a level. They would take a change to a ladder for one of the last request's account. */
     static final int FIRM_LADDER_KIND = 83;
 
+    /** The {@link kestrel.protocol.Conditions} of the next state. */
+    static final int CONDITIONS_KIND = 84;
+
     /** The first byte of the entry's stamp, which comes before the records. */
     static final int STAMP = 6 << 2;
 

@@ -1,5 +1,7 @@
 package kestrel.protocol.client;
 
+import java.util.Arrays;
+import kestrel.protocol.Action;
 import kestrel.protocol.CascadeMark;
 import kestrel.protocol.Encoder;
 import kestrel.protocol.LadderChange;
@@ -33,6 +35,7 @@ public final class ReportWriter {
     private int pair;
     private long pairSeq;
     private int highestPair;
+    private int requestStart;
 
     public void start(int shard, long positionAfter, int chainAfter, long stamp, Encoder frame) {
         out = frame.clear()
@@ -60,9 +63,15 @@ public final class ReportWriter {
             later(scratch.clear().u8(ReportRecord.KEPT_PLACE_KIND).signed(result.publicId));
         }
         // A state belongs to the very next record, so nothing may come between.
-        state(OrderState.OF_REQUESTER, result.states.requester);
+        OrderState state = result.states.requester;
+        if (state != null && state.conditions().needOwnRecord() && result.request.action == Action.REMOVE) {
+            endRemoval(state);
+        } else {
+            state(OrderState.OF_REQUESTER, state);
+        }
         switch (kind) {
             case REQUEST -> {
+                requestStart = out.size();
                 codec.write(result.isContinued() ? continuation(result.request) : result.request, out);
                 out.varint(result.pairSeq);
                 pair = result.request.pair;
@@ -213,8 +222,24 @@ public final class ReportWriter {
 
     private void state(int firstByte, @Nullable OrderState state) {
         if (state != null) {
+            conditions(state);
             state.write(out.u8(firstByte));
         }
+    }
+
+    private void conditions(OrderState next) {
+        if (next.conditions().needOwnRecord()) {
+            next.conditions().write(scratch.clear().u8(ReportRecord.CONDITIONS_KIND));
+            later(scratch);
+        }
+    }
+
+    /** Clients of 0.6.0 allow no record between a removal and its {@code done}, so the conditions go before both. */
+    private void endRemoval(OrderState state) {
+        byte[] removal = Arrays.copyOfRange(out.array(), requestStart, out.size());
+        out.rewind(requestStart);
+        conditions(state);
+        state.write(out.raw(removal, 0, removal.length).u8(OrderState.OF_REQUESTER));
     }
 
     private void fill(int firstByte, Trade trade, long fee) {

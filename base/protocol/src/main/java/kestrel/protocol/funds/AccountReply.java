@@ -34,7 +34,7 @@ public sealed interface AccountReply extends Reply {
         @Override
         public void write(Encoder out) {
             cursor.write(out.u8(TYPE).varint(callId).varint(index).varint(parts));
-            out.list(rows, OpenOrder::write);
+            OpenOrder.writeAppendix(rows, out.list(rows, OpenOrder::write));
         }
     }
 

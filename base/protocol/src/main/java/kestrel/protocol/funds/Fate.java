@@ -2,6 +2,7 @@ package kestrel.protocol.funds;
 
 import java.time.Duration;
 import kestrel.protocol.Action;
+import kestrel.protocol.Conditions;
 import kestrel.protocol.Decoder;
 import kestrel.protocol.Encoder;
 import kestrel.protocol.OrderState;
@@ -73,6 +74,9 @@ public record Fate(
             out.code(outcome);
         }
         order.write(out.code(action).signed(pair).code(side).varint(target));
+        if (order.conditions().needOwnRecord()) {
+            order.conditions().write(out);
+        }
     }
 
     public static Fate read(Decoder in) {
@@ -85,6 +89,12 @@ public record Fate(
                 (int) in.signed(),
                 in.code(Side.values()),
                 in.varint(),
-                OrderState.read(in));
+                readOrder(in));
+    }
+
+    /** A fate ends its message. */
+    private static OrderState readOrder(Decoder in) {
+        OrderState order = OrderState.read(in);
+        return in.hasRemaining() ? order.with(Conditions.read(in)) : order;
     }
 }

@@ -1,5 +1,8 @@
 package kestrel.protocol.funds;
 
+import java.util.List;
+import kestrel.protocol.Appendix;
+import kestrel.protocol.Conditions;
 import kestrel.protocol.Decoder;
 import kestrel.protocol.Encoder;
 import kestrel.protocol.OrderState;
@@ -63,5 +66,23 @@ public record OpenOrder(
         int code = in.u8();
         return new OpenOrder(
                 account, id, pair, SIDES[code & 1], OrderState.read(in), in.varint(), in.varint(), (code & LEVEL) != 0);
+    }
+
+    /** Ends a message that lists orders. */
+    static void writeAppendix(List<OpenOrder> rows, Encoder out) {
+        Appendix.write(
+                rows,
+                row -> row.state.conditions().needOwnRecord(),
+                (row, to) -> row.state.conditions().write(to),
+                out);
+    }
+
+    static List<OpenOrder> readAppendix(List<OpenOrder> rows, Decoder in) {
+        return Appendix.readMore(rows, (row, from) -> row.with(Conditions.read(from)), in);
+    }
+
+    public OpenOrder with(Conditions conditions) {
+        return new OpenOrder(
+                account, clientOrderId, pair, side, state.with(conditions), expiresAt, firstTradeSeq, level);
     }
 }

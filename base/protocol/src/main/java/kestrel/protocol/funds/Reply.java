@@ -37,7 +37,7 @@ public sealed interface Reply
             case Cancelled.TYPE -> new Cancelled(in.varint(), in.varint());
             case Failed.TYPE -> new Failed(in.varint(), Reason.read(in));
             case Balances.TYPE -> new Balances(in.varint(), in.count(), in.list(Balance::read));
-            case Orders.TYPE -> new Orders(in.varint(), in.count(), in.list(OpenOrder::read), ReportCursor.read(in));
+            case Orders.TYPE -> Orders.read(in);
             case Transferred.TYPE ->
                 new Transferred(
                         in.varint(),
@@ -56,7 +56,11 @@ public sealed interface Reply
             case AccountReply.FateOf.TYPE -> new AccountReply.FateOf(in.varint(), Fate.read(in));
             case AccountReply.OrdersPart.TYPE ->
                 new AccountReply.OrdersPart(
-                        in.varint(), in.count(), in.count(), ReportCursor.read(in), in.list(OpenOrder::read));
+                        in.varint(),
+                        in.count(),
+                        in.count(),
+                        ReportCursor.read(in),
+                        OpenOrder.readAppendix(in.list(OpenOrder::read), in));
             case AccountReply.ClosedOrders.TYPE -> AccountReply.ClosedOrders.read(in);
             case AccountReply.LastQuote.TYPE -> new AccountReply.LastQuote(in.varint(), in.varint());
             case AccountReply.Fills.TYPE -> AccountReply.Fills.read(in);
@@ -170,9 +174,18 @@ public sealed interface Reply
     record Orders(long callId, int nextCursor, List<OpenOrder> rows, ReportCursor trueAt) implements Reply {
         static final int TYPE = 4;
 
+        static Orders read(Decoder in) {
+            long callId = in.varint();
+            int nextCursor = in.count();
+            List<OpenOrder> rows = in.list(OpenOrder::read);
+            ReportCursor trueAt = ReportCursor.read(in);
+            return new Orders(callId, nextCursor, OpenOrder.readAppendix(rows, in), trueAt);
+        }
+
         @Override
         public void write(Encoder out) {
             trueAt.write(out.u8(TYPE).varint(callId).varint(nextCursor).list(rows, OpenOrder::write));
+            OpenOrder.writeAppendix(rows, out);
         }
     }
 

@@ -163,8 +163,8 @@ public enum Change {
     BALANCE_CHARGED(3),
     /** Session store, the length up to which room is kept for it. */
     TAPE_CLAIMED(2),
-    /** Order, the stop price at which it waits or zero. */
-    STOP_PRICE_SET(2),
+    /** Order, its stop price or zero once it is triggered, and the limit with which it enters or zero. */
+    STOP_SET(3),
     /** Shard, account, asset, units (signed): what a maker gets as a rebate, or the fee account pays. */
     REBATED(4),
     /** A key's tag, the id of its call, and how many more rows or orders that has dealt with. */

@@ -345,10 +345,10 @@ public final class Recorder {
         state.orderChanges.noteFill(order, timeMicros, tradeSeq, maker, price, lots, fee);
     }
 
-    public void setStopPrice(int order, long ticks) {
-        Change.STOP_PRICE_SET.start(body).varint(order).varint(ticks);
+    public void setStop(int order, long stopPrice, long limit) {
+        Change.STOP_SET.start(body).varint(order).varint(stopPrice).varint(limit);
         finder.onChanging(order);
-        state.stops.set(order, ticks);
+        state.conditions.setStop(order, stopPrice, limit);
     }
 
     public void rename(int order, Label label) {

@@ -266,7 +266,7 @@ public final class Replayer {
             }
             case ENDED_RELEASING -> state.orderChanges.end(count(), number());
             case REPLACE_ENDED -> state.orderChanges.endReplace(count(), number() != 0, number(), number());
-            case STOP_PRICE_SET -> state.stops.set(count(), number());
+            case STOP_SET -> state.conditions.setStop(count(), number(), number());
             case ORPHANED_REPLACE_ENDED -> state.orderChanges.endOrphanedReplace(count(), count(), number());
             case RESULTS_APPLIED -> {
                 int shard = count();

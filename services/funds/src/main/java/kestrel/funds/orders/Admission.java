@@ -299,7 +299,7 @@ public final class Admission {
         request.maxSpend = 0;
         request.tif = request.action == Action.REPLACE ? request.tif : TimeInForce.GTC;
         request.side = target == NONE ? Side.BUY : state.orders.side(target);
-        request.locked = target == NONE ? 0 : state.orders.extraNeed(target, pair, request);
+        request.locked = target == NONE ? 0 : state.conditions.extraNeed(target, pair, request, state.tracked);
         return request.locked == 0 || request.locked <= state.balances.available(state.orders.balance(target));
     }
 
@@ -456,7 +456,7 @@ public final class Admission {
         }
         long available = state.balances.available(balance);
         if (!request.market || request.side == Side.SELL) {
-            request.locked = pair.paid(request.side, request.price, request.quantity);
+            request.locked = request.lockOn(pair);
         } else if (request.maxSpend > 0) {
             request.locked = request.maxSpend;
         } else if (state.operationChanges.awaitsReversal(request.account, request.account)) {

@@ -133,7 +133,7 @@ public final class FastPath {
         if (order.market || order.tif == TimeInForce.FOK || admission.hasTooManyOrders(from, order)) {
             return false;
         }
-        order.locked = pair.paid(order.side, order.price, order.quantity);
+        order.locked = order.lockOn(pair);
         int balance = state.balances.find(order.account, pair.paidAsset(order.side), likelyBalance);
         return order.locked <= state.balances.available(balance)
                 && sweeps.reach(order) == 0

@@ -63,6 +63,7 @@ public final class OrderChanges {
         } else if (request.isOfLadder()) {
             order = state.quotes.accept(request, ticket);
         } else if (subject != NONE) {
+            state.conditions.startReplace(subject, request);
             orders.startReplace(subject, request);
             if (request.locked > 0) {
                 int balance = orders.balance(subject);
@@ -81,6 +82,9 @@ public final class OrderChanges {
         int shard = state.pair(request.pair).shard();
         int order = orders.add(
                 request, balance, stakes.addOrder(request.account, balance, shard), ticket, keyNumberOf(request));
+        if (request.isStop() || request.isOco()) {
+            state.conditions.add(order, request.conditions());
+        }
         state.orderCounts.addPlaces(shard, orders.places(order));
         return order;
     }
@@ -134,7 +138,9 @@ public final class OrderChanges {
                 price,
                 total,
                 filled,
-                filled == 0 ? state.stops.of(order) : state.tracked.filledValue(order));
+                state.conditions.of(order).waits()
+                        ? state.conditions.of(order).stopPrice()
+                        : state.tracked.filledValue(order));
     }
 
     /** One side of a trade. In the fee account's partition it also collects that side's fee. */
@@ -186,6 +192,7 @@ public final class OrderChanges {
         if (replaced) {
             state.receipts.earlierNotes.onOrderEnded(order);
         }
+        state.conditions.remove(order);
         stakes.dropOrder(account, balance, stake);
         if (isLadder) {
             state.quotes.onEnded(order);

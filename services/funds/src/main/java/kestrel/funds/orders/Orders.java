@@ -5,6 +5,7 @@ import static kestrel.state.RecordTable.field;
 import static kestrel.state.RecordTable.setField;
 
 import kestrel.funds.quotes.Ladders;
+import kestrel.protocol.Conditions;
 import kestrel.protocol.OrderState;
 import kestrel.protocol.Pair;
 import kestrel.protocol.Request;
@@ -21,7 +22,7 @@ import kestrel.state.RecordTable;
 public final class Orders {
     /** The slots of the paid asset's balance (high half) and of its {@link Stakes} (low half). See {@link Lookahead#addSlotsNamedBy}. */
     private static final int SLOTS = 0;
-    /** From the high bit: its key's number (16 bits), the pair (16), whether it came as a stop (1), the number of replaces in flight, and the flags. */
+    /** From the high bit: its key's number (16 bits), the pair (16), whether it came as a stop or an {@code oco} (1), the number of replaces in flight, and the flags. */
     private static final int KIND = 1;
     /** Its place among the requests that this partition has sent to the shard. */
     private static final int TICKET = 2;
@@ -98,7 +99,7 @@ public final class Orders {
             flags |= (request.isTracked() ? TRACKED : 0)
                     | (request.once() ? ONCE : 0)
                     | (request.expiresAt() != 0 ? EXPIRES : 0)
-                    | (request.isStop() ? CAME_AS_STOP : 0);
+                    | (request.isStop() || request.isOco() ? CAME_AS_STOP : 0);
         }
         int slot = orders.insert(request.account, request.clientOrderId);
         long row = orders.edit(slot);
@@ -165,15 +166,15 @@ public final class Orders {
         return openLots(slot) > 0 || hasReplacesInFlight(slot);
     }
 
-    public OpenOrder describe(int slot, TrackedOrders tracked, PartFills partFills, long stopPrice) {
+    public OpenOrder describe(int slot, TrackedOrders tracked, PartFills partFills, Conditions conditions) {
         long total = orders.get(slot, TOTAL);
         long filled = filledLots(slot);
         OrderState state = isTracked(slot)
                 ? new OrderState(tracked.label(slot), price(slot), total, filled, tracked.filledValue(slot))
                 : new OrderState(
                         "", price(slot), total, filled, partFills.value(account(slot), clientOrderId(slot), filled));
-        if (stopPrice != 0) {
-            state = new OrderState(state.label(), state.price(), total, 0, 0, stopPrice);
+        if (!conditions.isNone()) {
+            state = state.with(conditions);
         }
         long firstTrade = partFills.firstTrade(account(slot), clientOrderId(slot), filled);
         return new OpenOrder(
@@ -241,6 +242,24 @@ public final class Orders {
         return Math.max(0, need(slot, pair, replace.price, replace.quantity) - before);
     }
 
+    boolean cameWithConditions(int slot) {
+        return has(slot, CAME_AS_STOP);
+    }
+
+    /** For an {@code oco} that has been triggered. Zero makes it a market order. */
+    void setPrice(int slot, long price) {
+        orders.set(slot, PRICE, price);
+    }
+
+    /** If the replaces in flight all succeed. */
+    long askedPrice(int slot) {
+        return orders.get(slot, hasReplacesInFlight(slot) ? ASKED_PRICE : PRICE);
+    }
+
+    long askedTotal(int slot) {
+        return orders.get(slot, hasReplacesInFlight(slot) ? ASKED_TOTAL : TOTAL);
+    }
+
     public boolean hasHadReplace(int slot) {
         return orders.get(slot, ASKED_TOTAL) != 0;
     }
@@ -283,7 +302,7 @@ public final class Orders {
         return (int) orders.get(slot, SLOTS);
     }
 
-    private boolean hasReplacesInFlight(int slot) {
+    boolean hasReplacesInFlight(int slot) {
         return (orders.get(slot, KIND) & (CAME_AS_STOP - 1)) >= ONE_REPLACE;
     }
 

@@ -102,7 +102,7 @@ public final class EffectWriter implements FeedbackReducer {
                     Arrays.fill(seatedAccounts, 0);
                     ownRequests += count(request);
                     if (request.isTriggered()) {
-                        onStopPrice(request.account, request.clientOrderId, 0);
+                        onStop(request, 0, request.price);
                     }
                 }
                 case TRADE -> {
@@ -257,7 +257,7 @@ public final class EffectWriter implements FeedbackReducer {
         if (!trade.takerIsLevel) {
             onRelease(taker.account, taker.order(), trade.takerReleased);
         }
-        if (trade.inUncross && !trade.makerIsLevel) {
+        if (!trade.makerIsLevel) {
             onRelease(trade.makerAccount, trade.makerOrder, trade.makerReleased);
         }
     }
@@ -314,15 +314,16 @@ public final class EffectWriter implements FeedbackReducer {
 
     private void onResting() {
         OrderState order = results.states.requester;
-        if (order != null && order.waits()) {
-            onStopPrice(results.account, results.clientOrderId, order.stopPrice());
+        if (order != null && order.stopPrice() != 0 && results.request.action == Action.REPLACE) {
+            onStop(results.request, order.stopPrice(), order.conditions().stopLimitPrice());
         }
         onRelease(results.account, results.clientOrderId, results.released);
     }
 
-    private void onStopPrice(long account, long clientOrderId, long ticks) {
-        if (owns(account)) {
-            write(Kind.STOP_PRICE, 0, account, clientOrderId, ticks);
+    private void onStop(Request request, long stopPrice, long limit) {
+        if (owns(request.account)) {
+            int effect = write(Kind.STOP_PRICE, 0, request.account, request.order(), stopPrice);
+            Effect.endTail(out.i64(limit), effect);
         }
     }
 
@@ -360,10 +361,6 @@ public final class EffectWriter implements FeedbackReducer {
     }
 
     private void onOrderDone(@Nullable OrderState tracked) {
-        if (tracked != null && tracked.waits()) {
-            // Its receipt keeps the price, which funds has not heard of if the stop ends as it arrives.
-            onStopPrice(results.account, results.clientOrderId, tracked.stopPrice());
-        }
         Kind kind = tracked == null ? Kind.END : Kind.TRACKED_END;
         int effect = write(kind, 0, results.account, results.clientOrderId, results.released);
         int seat = seatOf(results.account, results.clientOrderId);

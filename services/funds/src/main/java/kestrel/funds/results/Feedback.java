@@ -121,7 +121,8 @@ public final class Feedback {
             case FEE -> recorder.collectFee(effect.lane(), effect.subject(), effect.units());
             case REBATE -> recorder.moveRebate(effect.lane(), effect.account(), effect.subject(), effect.units());
             case RELEASE -> recorder.release(order(), effect.units());
-            case STOP_PRICE -> recorder.setStopPrice(order(), effect.units());
+            case STOP_PRICE ->
+                recorder.setStop(order(), effect.units(), effect.tail(tail).i64());
             case END -> recorder.end(order(), effect.units());
             case TRACKED_END -> endTracked(order(), effect.tail(tail));
             case RECEIPT_END ->
@@ -192,18 +193,11 @@ public final class Feedback {
     }
 
     private void endTracked(int order, Decoder terms) {
-        boolean waits = state.orders.filledLots(order) == 0 && state.stops.of(order) != 0;
-        if (state.orders.isOnce(order) && !waits) {
-            recorder.finishAndEnd(order, effect.outcome(), terms.i64(), terms.i64(), effect.units());
-            return;
-        }
         if (state.orders.isOnce(order)) {
-            recorder.finishOrder(order, effect.outcome(), terms.i64(), terms.i64());
+            recorder.finishAndEnd(order, effect.outcome(), terms.i64(), terms.i64(), effect.units());
+        } else {
+            recorder.end(order, effect.units());
         }
-        if (waits) {
-            recorder.setStopPrice(order, 0);
-        }
-        recorder.end(order, effect.units());
     }
 
     private void endReplace(Outcome outcome, long released, Decoder terms) {

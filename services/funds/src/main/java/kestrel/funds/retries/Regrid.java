@@ -1,6 +1,7 @@
 package kestrel.funds.retries;
 
 import kestrel.protocol.Action;
+import kestrel.protocol.Conditions;
 import kestrel.protocol.Fields;
 import kestrel.protocol.Ladder;
 import kestrel.protocol.MalformedException;
@@ -21,14 +22,20 @@ final class Regrid {
             return moveLadder(request, from, to);
         }
         long price = request.price;
-        long stopPrice = request.stopPrice();
+        Conditions terms = request.conditions();
         long quantity = request.quantity;
         request.price = ticks(price, from, to);
         if (request.get(OrderField.BY_VALUE) == 0) {
             request.quantity = lots(quantity, from, to);
         }
-        if (stopPrice != 0) {
-            withoutFields(request).withStop(ticks(stopPrice, from, to));
+        if (!terms.isNone()) {
+            withoutFields(request).with(terms);
+            if (terms.stopPrice() != 0) {
+                request.withStop(ticks(terms.stopPrice(), from, to));
+            }
+            if (terms.stopLimitPrice() != 0) {
+                request.withStopLimit(ticks(terms.stopLimitPrice(), from, to));
+            }
         }
         return (request.price > 0 || price == 0) && (request.quantity > 0 || quantity == 0);
     }

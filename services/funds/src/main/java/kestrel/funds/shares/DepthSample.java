@@ -5,8 +5,8 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import kestrel.funds.Waiters;
+import kestrel.funds.orders.OrderConditions;
 import kestrel.funds.orders.Orders;
-import kestrel.funds.orders.StopPrices;
 import kestrel.funds.quotes.Ladders;
 import kestrel.protocol.Ladder;
 import kestrel.protocol.Pair;
@@ -36,7 +36,7 @@ final class DepthSample {
 
     private final Orders orders;
     private final Ladders ladders;
-    private final StopPrices stops;
+    private final OrderConditions conditions;
     private final Waiters clock;
     private final List<Sample> samples = new ArrayList<>();
     /** For each side of each pair, where its samples start and the rank of the first. */
@@ -49,8 +49,8 @@ final class DepthSample {
     private long margin;
     private long staleNanos;
 
-    DepthSample(Orders orders, Ladders ladders, StopPrices stops, Waiters clock) {
-        this.stops = stops;
+    DepthSample(Orders orders, Ladders ladders, OrderConditions conditions, Waiters clock) {
+        this.conditions = conditions;
         this.ladders = ladders;
         this.orders = orders;
         this.clock = clock;
@@ -134,7 +134,10 @@ final class DepthSample {
     private long sampleOrders() {
         int spacing = Math.ceilDiv(orders.slotLimit(), SAMPLES);
         for (int slot = firstSlot(spacing); slot < orders.slotLimit(); slot += spacing) {
-            if (orders.inUse(slot) && orders.canRest(slot) && !orders.isLadder(slot) && stops.of(slot) == 0) {
+            if (orders.inUse(slot)
+                    && orders.canRest(slot)
+                    && !orders.isLadder(slot)
+                    && !conditions.of(slot).waits()) {
                 add(orders.pair(slot), orders.side(slot), orders.price(slot), orders.openLots(slot), spacing);
             }
         }

@@ -32,7 +32,7 @@ public final class Sweeps {
         this.state = state;
         this.context = context;
         this.waiters = waiters;
-        depth = new DepthSample(state.orders, state.quotes.ladders, state.stops, waiters);
+        depth = new DepthSample(state.orders, state.quotes.ladders, state.conditions, waiters);
     }
 
     /** For an order, or a replace whose side is set. Zero if it is no more work than any other request. */

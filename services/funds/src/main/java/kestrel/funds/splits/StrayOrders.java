@@ -35,9 +35,6 @@ public final class StrayOrders implements Waiters.Waiter {
         if (state.orders.isOnce(order)) {
             recorder.finishOrder(order, Outcome.CANCELLED, 0, 0);
         }
-        if (state.stops.of(order) != 0) {
-            recorder.setStopPrice(order, 0);
-        }
         recorder.end(order, 0);
     }
 

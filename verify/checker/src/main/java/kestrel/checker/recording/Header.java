@@ -69,6 +69,9 @@ public final class Header {
     /** Where any other request has its stop price, if it has one. */
     public static final int STOP_PRICE = LEVELS;
 
+    /** Where an {@code oco} has its stop limit price, and then the most that it may spend. Other orders end before. */
+    public static final int OCO = STOP_PRICE + 1;
+
     /** Where every record has its tick and, if it has one, its account. */
     public static final int TICK = 1;
 

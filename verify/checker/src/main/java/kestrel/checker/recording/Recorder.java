@@ -40,6 +40,9 @@ public final class Recorder implements History {
     private long venueMicros;
     private long nextLevel;
     private long nextStopPrice;
+    private boolean nextIsOco;
+    private long nextStopLimitPrice;
+    private long nextOcoMaxSpend;
     private long nextRebate;
 
     public Recorder(Sink[] stages, AtomicLong clock, int recordsPerTick) {
@@ -92,6 +95,13 @@ public final class Recorder implements History {
     @Override
     public void nextHasStop(long stopPrice) {
         nextStopPrice = stopPrice;
+    }
+
+    @Override
+    public void nextIsOco(long stopLimitPrice, long maxSpend) {
+        nextIsOco = true;
+        nextStopLimitPrice = stopLimitPrice;
+        nextOcoMaxSpend = maxSpend;
     }
 
     @Override
@@ -355,10 +365,13 @@ public final class Recorder implements History {
         put(account, id, price, quantity);
         words[6] = extra;
         int length = Header.OPTIONS;
-        if (hasOptions || clockMicros != 0 || nextStopPrice != 0) {
+        if (hasOptions || clockMicros != 0 || nextStopPrice != 0 || nextIsOco) {
             putOptions();
             words[Header.STOP_PRICE] = nextStopPrice;
-            length = Header.STOP_PRICE + (nextStopPrice == 0 ? 0 : 1);
+            words[Header.OCO] = nextStopLimitPrice;
+            words[Header.OCO + 1] = nextOcoMaxSpend;
+            length = nextIsOco ? Header.OCO + 2 : Header.STOP_PRICE + (nextStopPrice == 0 ? 0 : 1);
+            nextIsOco = false;
             nextStopPrice = 0;
         }
         send(pair, Header.of(Header.SENT, length, pair, action.ordinal(), side.ordinal()));

@@ -22,6 +22,7 @@ import kestrel.pipeline.spec.Setting;
 import kestrel.pipeline.spec.Tuning;
 import kestrel.protocol.Action;
 import kestrel.protocol.ClosedOrder;
+import kestrel.protocol.Conditions;
 import kestrel.protocol.Key;
 import kestrel.protocol.Ladder;
 import kestrel.protocol.Outcome;
@@ -371,7 +372,7 @@ class OrderFeedTest {
                             filled.getOrDefault(end.clientOrderId, 0L),
                             Objects.requireNonNull(end.outcome),
                             "",
-                            0,
+                            Conditions.NONE,
                             0);
                 })
                 .toList();

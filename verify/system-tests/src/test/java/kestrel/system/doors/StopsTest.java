@@ -4,9 +4,14 @@ import static kestrel.system.apis.QuickFix.TRADING;
 import static kestrel.system.apis.QuickFix.expect;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import kestrel.audit.Audit;
+import kestrel.cli.Invocation;
+import kestrel.cli.input.OrderFile;
 import kestrel.pipeline.spec.Tuning;
 import kestrel.protocol.Key;
 import kestrel.protocol.Pair;
@@ -17,6 +22,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInstance;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
 import quickfix.Message;
 import quickfix.SocketInitiator;
 
@@ -136,6 +142,93 @@ class StopsTest {
         } finally {
             initiator.stop(true);
         }
+    }
+
+    @Test
+    void everyReaderKnowsBothWaysOfAnOco() throws InterruptedException {
+        Socket own = web.stream("accounts=" + broker);
+        String bothWays = "'price':'12','stop_price':'9','stop_limit_price':'8.5'";
+        own.send(body(broker, "'op':'new','side':'sell','type':'oco','quantity':'5'," + bothWays));
+        long oco = lastId;
+        own.awaitReport("{'event':'accepted','locked':'5'," + bothWays + "}");
+        own.awaitReport("{'event':'resting','type':'oco'," + bothWays + "}");
+        order(buyer, "'side':'buy','price':'12','quantity':'2'");
+        own.awaitReport("{'event':'fill','type':'oco','filled':'2'," + bothWays + "}");
+        Jsons.assertHas(
+                schemas.check(web.get("/v1/orders?account=" + broker).body(), "Orders")
+                        .path("orders")
+                        .get(0),
+                "{'type':'oco','quantity':'3'," + bothWays + "}");
+        String status = "/v1/status?account=" + broker + "&client_order_id=" + oco;
+        schemas.check(web.get(status).is(200, "{'type':'oco'," + bothWays + "}"), "Status");
+        assertThat(command("orders --stop-prices --account " + broker)).contains(",sell,12,3,9,oco,8.5");
+        assertThat(depthAt(4)).containsExactly("12");
+
+        tradeAt("9");
+
+        own.awaitReport("{'event':'triggered','price':'8.5','quantity':'3','total':'5','filled':'2'}");
+        own.awaitReport("{'event':'resting','price':'8.5','quantity':'3','pair_seq':7}");
+        assertThat(web.get(status).is(200, "{'price':'8.5','filled':'2'}").has("stop_price"))
+                .isFalse();
+        assertThat(depthAt(7)).containsExactly("8.5");
+        assertThat(command("history --account " + broker + " --order " + oco))
+                .containsSubsequence(",new,", ",oco,8.5", ",triggered,", ",sell,gtc,8.5,3,");
+        own.reports.forEach(report -> schemas.check(report, "Report"));
+    }
+
+    @Test
+    void aFilePlacesAndMovesAnOcoAndItsRecordKeepsItsTerms(@TempDir Path files) throws Exception {
+        Path orders = Files.writeString(
+                files.resolve("orders.csv"),
+                OrderFile.COLUMNS + ",stop_price,stop_limit_price,max_spend\n" + """
+                        0,%1$s,new,901,%2$s,buy,oco,,9,2,,11,,25
+                        0,%1$s,replace,902,%2$s,,,,9.5,2,901,11.5,,
+                        0,%1$s,new,903,%2$s,buy,oco,,9,2,,11,,
+                        0,%1$s,new,904,%2$s,buy,oco,,9,2,,8,12,
+                        0,%1$s,new,905,%2$s,buy,oco,ioc,9,2,,11,12,
+                        0,%1$s,new,906,%2$s,buy,limit,gtc,9,2,,,12,
+                        0,%1$s,cancel,907,%2$s,,,,,,901,,,
+                        """.formatted(broker, pair.name()));
+
+        command("send --file " + orders + " --reports " + files.resolve("reports.csv"));
+
+        assertThat(Files.readString(files.resolve("reports.csv")))
+                .contains("902,done,applied", "903,rejected,bad_amount", "904,rejected,bad_price")
+                .contains("905,rejected,bad_tif", "906,rejected,bad_price", "901,done,cancelled");
+        String closed = "/v1/orders/closed?account=" + broker;
+        TestVenue.await(() -> !web.get(closed).body().path("orders").isEmpty());
+        Jsons.assertHas(
+                schemas.check(web.get(closed).body(), "ClosedOrders")
+                        .path("orders")
+                        .get(0),
+                "{'type':'oco','price':'9.5','stop_price':'11.5','max_spend':'25','filled':'0'}");
+        assertThat(schemas.check(web.get("/v1/orders/feed").body(), "OrderEvents")
+                        .findValuesAsString("type"))
+                .contains("oco");
+    }
+
+    @Test
+    void aStockFixEngineTakesTheReportsOfAnOco() throws Exception {
+        BlockingQueue<Message> heard = new LinkedBlockingQueue<>();
+        SocketInitiator initiator = QuickFix.connect(venue.folder(), venue.issue(Key.Access.TRADE, broker), heard);
+        try {
+            send("35=D|11=exit|40=2|9007=Y|44=12|99=9|9008=8|38=1");
+            expect(heard, "150=0|11=exit|40=2|44=12|99=9|355=stop_limit_price=8|636=Y");
+            tradeAt("9");
+            expect(heard, "150=D|11=exit|40=2|44=8|58=triggered");
+        } finally {
+            initiator.stop(true);
+        }
+    }
+
+    private List<String> depthAt(long seq) throws InterruptedException {
+        String depth = "/v1/depth?pair=" + pair.name();
+        TestVenue.await(() -> web.get(depth).body().path("seq").asLong() == seq);
+        return web.get(depth).body().findValuesAsString("price");
+    }
+
+    private String command(String line) {
+        return Invocation.ofLine(line + " --dir " + venue.folder().path()).output();
     }
 
     private void send(String fields) {

@@ -1,0 +1,80 @@
+package kestrel.protocol;
+
+/**
+ * What triggers an order, and what it then becomes. An order has none once it has been triggered.
+ *
+ * @param stopPrice in ticks
+ * @param isOco whether the order rests on its book meanwhile
+ * @param stopLimitPrice in ticks: the price at which an {@code oco} enters again. With zero it enters as a market order
+ * @param maxSpend for an {@code oco} buy with no such price: the units that all its fills together may cost
+ */
+public record Conditions(long stopPrice, boolean isOco, long stopLimitPrice, long maxSpend) {
+    public static final Conditions NONE = new Conditions(0, false, 0, 0);
+
+    public static Conditions ofStop(long stopPrice) {
+        return stopPrice == 0 ? NONE : new Conditions(stopPrice, false, 0, 0);
+    }
+
+    public boolean isNone() {
+        return equals(NONE);
+    }
+
+    /** Whether they keep the order off its book. */
+    public boolean waits() {
+        return stopPrice != 0 && !isOco;
+    }
+
+    /** Whether they must be sent beside an {@link OrderState}, whose own numbers have room only for those of a waiting stop. */
+    public boolean needOwnRecord() {
+        return isOco;
+    }
+
+    /** A replace keeps the prices that it leaves out. */
+    public Conditions amendedBy(Request replace) {
+        long newLimit = replace.get(OrderField.STOP_LIMIT_PRICE);
+        return new Conditions(
+                replace.isStop() ? replace.stopPrice() : stopPrice,
+                isOco,
+                newLimit != 0 ? newLimit : stopLimitPrice,
+                maxSpend);
+    }
+
+    /** For an {@code oco}: a sell's stop price must be below the price at which it rests, and a buy's above. */
+    public boolean isOnItsSideOf(Side side, long price) {
+        return side == Side.BUY ? stopPrice > price : stopPrice < price;
+    }
+
+    /**
+     * What an {@code oco} must have locked: enough for the dearer of its two ways. It is the largest long if that overflows.
+     *
+     * @param filledValue see {@link OrderState#filledValue}
+     */
+    public long lock(Pair pair, Side side, long price, long openLots, long filledValue) {
+        if (side == Side.SELL || openLots <= 0) {
+            return pair.baseUnits(Math.max(0, openLots));
+        }
+        long dearest = Math.max(price, stopLimitPrice);
+        return TermsCheck.fits(pair, dearest, openLots)
+                ? Math.max(pair.cost(dearest, openLots), unspent(pair, filledValue))
+                : Long.MAX_VALUE;
+    }
+
+    /** What fills of this value have left of {@link #maxSpend}. */
+    public long unspent(Pair pair, long filledValue) {
+        return filledValue > maxSpend / pair.tickLotUnits() ? 0 : maxSpend - filledValue * pair.tickLotUnits();
+    }
+
+    /** As a blob, so that a reader can pass over what a later release adds. */
+    public void write(Encoder out) {
+        out.blob(new Encoder(32)
+                .varint(stopPrice)
+                .flag(isOco)
+                .varint(stopLimitPrice)
+                .varint(maxSpend));
+    }
+
+    public static Conditions read(Decoder in) {
+        Decoder blob = in.blob(new Decoder());
+        return new Conditions(blob.varint(), blob.flag(), blob.varint(), blob.varint());
+    }
+}

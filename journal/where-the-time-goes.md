@@ -51,3 +51,7 @@ On the same machines (seed 381256318), which by then lost up to 60% and had a me
 
 All clients of a lost gateway went to the next one, whose loop was then saturated. Each gateway also took half of all results, since six gateways do not divide among four partitions.
 Healthy members called themselves sick for 2.5 s, because their links to the lost zone were cut, and the order log's new leader handed over again for that.
+
+## Which layout?
+
+The second question, again written first: **on the quieter of the machines to be had, which division of 120 cores among partitions, gateways and matching gives the lowest latency at 2 million a second, and keeps the rate without a zone?**

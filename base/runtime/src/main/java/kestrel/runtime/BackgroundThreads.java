@@ -7,13 +7,13 @@ import java.util.Set;
 import java.util.regex.Pattern;
 
 /**
- * The threads that a loop wakes and does not wait for: workers that snapshot, trim and read, and the compilers. Linux may run such a thread on its
+ * The threads that a loop wakes and does not wait for: workers that snapshot, archive, index, trim and read, and the compilers. Linux may run such a thread on its
  * waker's core and in its place, until the next tick of the scheduler, which can be 4 ms away.
  */
 final class BackgroundThreads {
     /** Linux keeps the first 15 characters of a name. */
-    private static final Pattern NAMES =
-            Pattern.compile("snapshots|log-upkeep|log-reader|host-tuner|C[12] CompilerThre");
+    private static final Pattern NAMES = Pattern.compile(
+            "snapshots|archive|order-index|ledger-index|log-upkeep|log-reader|host-tuner|C[12] CompilerThre");
 
     private Set<Integer> known = Set.of();
 

@@ -81,21 +81,18 @@ record OrderIndex(Folder folder, long segmentBytes) {
         byte[] bytes = out.array();
         Arrays.fill(bytes, 0, out.size(), (byte) 0);
         OrderEvents events = new OrderEvents();
-        OrderEvents.Filter note = (account, order) -> {
-            add(hash(start, account, order), blocks, bytes);
-            add(hash(start, account, ANY_ORDER), blocks, bytes);
-            return false;
-        };
+        Filling filling = new Filling(start, blocks, bytes);
         long end = start;
         try {
             while (end / segmentBytes == start / segmentBytes) {
                 Entry entry = log.at(end, LogFiles.BULK_BYTES);
-                events.of(entry.stamp(), entry.payload(), note);
+                events.of(entry.stamp(), entry.payload(), filling);
                 end = entry.end();
             }
         } catch (LogFiles.Unreadable _) {
             // A search reads on from there.
         }
+        filling.flush();
         if (end > start) {
             Bytes.putLong(bytes, 0, end);
             Bytes.putLong(bytes, Long.BYTES, blocks);
@@ -125,13 +122,6 @@ record OrderIndex(Folder folder, long segmentBytes) {
         return hash(start, folder.clusterId() + FORMAT_VERSION, number) + Bytes.crc32c(bytes, at, WORDS * Long.BYTES);
     }
 
-    private static void add(long hash, int blocks, byte[] bytes) {
-        int at = (int) blockOf(hash, blocks) * BLOCK_BYTES;
-        for (int word = 0; word < WORDS; word++, at += Long.BYTES) {
-            Bytes.putLong(bytes, at, Bytes.getLong(bytes, at) | bit(hash, word));
-        }
-    }
-
     /** It differs between segments, so that no key is mistaken in all of them. */
     private static long hash(long start, long account, long order) {
         return Stretch.mix(Stretch.mix(account * 0x9E37_79B9_7F4A_7C15L + start) + order);
@@ -144,5 +134,60 @@ record OrderIndex(Folder folder, long segmentBytes) {
     /** From the hash's high end, which is the better mixed. */
     private static long bit(long hash, int word) {
         return 1L << (hash >>> (Long.SIZE - BITS_OF_SHIFT * (word + 1)));
+    }
+
+    /** Sets the keys' bits in groups. A filter is larger than a core's cache, and a group's misses then overlap. */
+    private static final class Filling implements OrderEvents.Filter {
+        private static final int GROUP = 256;
+        private static final int RECENT_ACCOUNTS = 1024;
+
+        private final long start;
+        private final int blocks;
+        private final byte[] bytes;
+        private final long[] hashes = new long[GROUP];
+        private final int[] offsets = new int[GROUP];
+        private final int[] fetched = new int[GROUP];
+        private final long[] recentAccounts = new long[RECENT_ACCOUNTS];
+        private int count;
+
+        Filling(long start, int blocks, byte[] bytes) {
+            this.start = start;
+            this.blocks = blocks;
+            this.bytes = bytes;
+            // No slot starts with an account that belongs there.
+            Arrays.setAll(recentAccounts, slot -> slot + 1);
+        }
+
+        @Override
+        public boolean wants(long account, long order) {
+            add(hash(start, account, order));
+            int slot = (int) account & (RECENT_ACCOUNTS - 1);
+            if (recentAccounts[slot] != account) {
+                recentAccounts[slot] = account;
+                add(hash(start, account, ANY_ORDER));
+            }
+            return false;
+        }
+
+        void flush() {
+            // Only the fetch matters here. A block may lie across two cache lines.
+            for (int i = 0; i < count; i++) {
+                fetched[i] = bytes[offsets[i]] + bytes[offsets[i] + BLOCK_BYTES - 1];
+            }
+            for (int i = 0; i < count; i++) {
+                for (int word = 0, at = offsets[i]; word < WORDS; word++, at += Long.BYTES) {
+                    Bytes.putLong(bytes, at, Bytes.getLong(bytes, at) | bit(hashes[i], word));
+                }
+            }
+            count = 0;
+        }
+
+        private void add(long hash) {
+            hashes[count] = hash;
+            offsets[count] = (int) blockOf(hash, blocks) * BLOCK_BYTES;
+            if (++count == GROUP) {
+                flush();
+            }
+        }
     }
 }

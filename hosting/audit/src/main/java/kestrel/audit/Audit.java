@@ -12,6 +12,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import kestrel.cluster.CommandException;
 import kestrel.cluster.Progress;
@@ -88,8 +89,10 @@ public final class Audit {
                 try {
                     audit.readHistory();
                     audit.replayAll(attempt <= THOROUGH_ATTEMPTS ? firstReach : Replay.Reach.NEWEST);
+                    audit.compareSnapshots();
                     return audit.report();
                 } catch (Overtaken | CommandException e) {
+                    audit.compareSnapshots();
                     // A new try would find the same again, or miss a damaged snapshot that its copy has dropped.
                     if (audit.findings.hasViolation()) {
                         audit.findings.skip("the rest, since " + e.getMessage());
@@ -207,6 +210,19 @@ public final class Audit {
                 return check;
             });
         }
+    }
+
+    /** A service's snapshots are loaded one after another, so together they never take more memory than the replayed states did. */
+    private void compareSnapshots() {
+        findings.takePutOff().stream()
+                .collect(Collectors.groupingBy(Findings.PutOff::service))
+                .forEach((service, checks) -> {
+                    var _ = start(service, () -> {
+                        checks.forEach(putOff -> putOff.check().run());
+                        return checks;
+                    });
+                });
+        awaitStarted("services' snapshots compared");
     }
 
     private ClusterSurvey.Copy verify(ClusterSurvey.Copy copy) {

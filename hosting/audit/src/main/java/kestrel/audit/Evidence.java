@@ -2,6 +2,7 @@ package kestrel.audit;
 
 import java.util.List;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import kestrel.log.Cursor;
 import kestrel.log.Restored;
 import kestrel.pipeline.health.Damage;
@@ -22,7 +23,9 @@ interface Evidence {
     /** Has a copy check its own files and its archive. */
     Damage verify(ClusterSurvey.Copy copy);
 
-    <M extends StateMachine> Restored<M> load(ClusterSurvey.Copy copy, long snapshot, Function<Memory, M> factory);
+    /** Takes a snapshot from its copy now. The supplier loads it, once, even if the copy has dropped it by then. */
+    <M extends StateMachine> Supplier<Restored<M>> fetch(
+            ClusterSurvey.Copy copy, long snapshot, Function<Memory, M> factory);
 
     /**
      * Reads from whichever of the copies has the entries.

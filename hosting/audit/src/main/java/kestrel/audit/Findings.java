@@ -15,6 +15,9 @@ import kestrel.protocol.Stamp;
 final class Findings {
     private static final int MAX_DESCRIBED = 100;
 
+    /** A check of a service that needs nothing more from the cluster. */
+    record PutOff(String service, Runnable check) {}
+
     final LongAdder snapshots = new LongAdder();
     final LongAdder replayedBytes = new LongAdder();
     final LongAdder trades = new LongAdder();
@@ -24,6 +27,7 @@ final class Findings {
 
     private final List<String> described = new ArrayList<>();
     private final SortedSet<String> unchecked = new TreeSet<>();
+    private final List<PutOff> putOff = new ArrayList<>();
     private long count;
     private final long reviewedBefore;
     private long reviewed;
@@ -56,6 +60,17 @@ final class Findings {
             firstDoubtful = name.get();
         }
         lastDoubtfulStamp = stamp;
+    }
+
+    /** For a check that needs the memory of the replayed states. */
+    synchronized void putOff(PutOff check) {
+        putOff.add(check);
+    }
+
+    synchronized List<PutOff> takePutOff() {
+        List<PutOff> all = List.copyOf(putOff);
+        putOff.clear();
+        return all;
     }
 
     synchronized boolean hasViolation() {

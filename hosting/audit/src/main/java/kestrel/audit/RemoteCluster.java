@@ -9,11 +9,14 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntPredicate;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
 import kestrel.cluster.ClusterFolder;
 import kestrel.cluster.CommandException;
@@ -48,6 +51,8 @@ public final class RemoteCluster implements Evidence, AutoCloseable {
     private static final long POLL_NANOS = 100_000_000;
 
     private final ClusterSpec spec;
+    /** Of the snapshots that have been fetched and not loaded. */
+    private final Set<Path> scratchFolders = ConcurrentHashMap.newKeySet();
 
     private final LoopThread loop;
     // Only the loop's thread uses these two.
@@ -145,17 +150,21 @@ public final class RemoteCluster implements Evidence, AutoCloseable {
     }
 
     @Override
-    public <M extends StateMachine> Restored<M> load(
+    public <M extends StateMachine> Supplier<Restored<M>> fetch(
             ClusterSurvey.Copy copy, long snapshot, Function<Memory, M> factory) {
         Path scratch = newScratchFolder();
-        try {
-            Folder folder = new Folder(new FolderDisk(scratch), "", spec.id());
-            String service = copy.status().service();
-            fetch(copy, snapshot, folder, service);
-            return SnapshotFile.load(folder, service, factory);
-        } finally {
-            ClusterFolder.deleteTree(scratch);
-        }
+        scratchFolders.add(scratch);
+        Folder folder = new Folder(new FolderDisk(scratch), "", spec.id());
+        String service = copy.status().service();
+        fetch(copy, snapshot, folder, service);
+        return () -> {
+            try {
+                return SnapshotFile.load(folder, service, factory);
+            } finally {
+                scratchFolders.remove(scratch);
+                ClusterFolder.deleteTree(scratch);
+            }
+        };
     }
 
     @Override
@@ -169,7 +178,11 @@ public final class RemoteCluster implements Evidence, AutoCloseable {
 
     @Override
     public void close() {
-        loop.close();
+        try {
+            loop.close();
+        } finally {
+            scratchFolders.forEach(ClusterFolder::deleteTree);
+        }
     }
 
     /** Makes a call. The result is empty if the process cannot be reached, or if {@code reader} finds nothing. */

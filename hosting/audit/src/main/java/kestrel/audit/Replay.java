@@ -9,6 +9,8 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.function.BiFunction;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import kestrel.log.Cursor;
 import kestrel.log.Restored;
@@ -22,6 +24,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * What every service's replay shares: the choice of where to start, the stored log from there, and the comparison of
  * each copy's newest snapshot, the one that it would restart from, with the replayed state as it goes by.
+ *
+ * <p>Such a snapshot is as large as the state. So the replay only notes its own digest, and {@link Findings#putOff puts off} loading
+ * the snapshot until the states have been freed.
  */
 final class Replay<M extends StateMachine> implements AutoCloseable {
     /** How far back a replay starts. */
@@ -43,7 +48,7 @@ final class Replay<M extends StateMachine> implements AutoCloseable {
     }
 
     /** A snapshot that the replay has yet to reach. */
-    private record Ahead(Saved saved, CompletableFuture<Long> digest) {}
+    private record Ahead(Saved saved, CompletableFuture<LongSupplier> digest) {}
 
     final Restored<M> state;
     final StoredLog stored;
@@ -54,8 +59,8 @@ final class Replay<M extends StateMachine> implements AutoCloseable {
     private final Function<Memory, M> factory;
     /** Oldest first. */
     private final ArrayDeque<Ahead> ahead = new ArrayDeque<>();
-    /** Works beside the replay, on one snapshot at a time, since each is as large as the state. */
-    private final ExecutorService digester = Executors.newSingleThreadExecutor();
+    /** Works beside the replay, since the copies soon drop their snapshots. */
+    private final ExecutorService fetcher = Executors.newSingleThreadExecutor();
 
     /** {@code upstream} names the logs that the service is derived from, in the order of its snapshots' cursors. */
     Replay(
@@ -79,14 +84,14 @@ final class Replay<M extends StateMachine> implements AutoCloseable {
             Memory memory = new Memory();
             state = new Restored<>(factory.apply(memory), memory, SnapshotHeader.empty(upstream.size()));
         } else {
-            state = load(start);
+            state = fetch(start).get();
         }
         stored = new StoredLog(cut, service, state.header().output());
         for (Saved saved : all) {
             boolean newest = saved.kept.equals(saved.copy.status().snapshots().getLast());
             boolean passed = saved.stamp() >= state.header().stamp() && saved.stamp() <= cut.stamp();
             if (newest && passed && !saved.equals(start)) {
-                ahead.add(new Ahead(saved, CompletableFuture.supplyAsync(() -> StateDigest.of(load(saved)), digester)));
+                ahead.add(new Ahead(saved, CompletableFuture.supplyAsync(() -> digestLater(fetch(saved)), fetcher)));
             }
         }
     }
@@ -95,12 +100,22 @@ final class Replay<M extends StateMachine> implements AutoCloseable {
     void before(long stamp) {
         while (!ahead.isEmpty() && ahead.getFirst().saved.stamp() < stamp) {
             Ahead next = ahead.removeFirst();
-            Saved saved = next.saved;
-            if (StateDigest.of(state) != Futures.join(next.digest)) {
-                findings.add(saved.copy.status().service() + ": " + saved.name()
-                        + " is not the state that a replay reaches");
-            }
+            findings.putOff(comparison(findings, next.saved, Futures.join(next.digest), StateDigest.of(state)));
         }
+    }
+
+    /** It is static so that it cannot keep the replayed state in memory. */
+    private static Findings.PutOff comparison(Findings findings, Saved saved, LongSupplier digest, long replayed) {
+        String service = saved.copy.status().service();
+        return new Findings.PutOff(service, () -> {
+            if (digest.getAsLong() != replayed) {
+                findings.add(service + ": " + saved.name() + " is not the state that a replay reaches");
+            }
+        });
+    }
+
+    private static LongSupplier digestLater(Supplier<? extends Restored<?>> snapshot) {
+        return () -> StateDigest.of(snapshot.get());
     }
 
     /** Call it once everything up to the cut has been applied. */
@@ -114,7 +129,7 @@ final class Replay<M extends StateMachine> implements AutoCloseable {
     @Override
     public void close() {
         stored.close();
-        digester.close();
+        fetcher.close();
     }
 
     /** Null for the empty state at the start of history. */
@@ -146,8 +161,8 @@ final class Replay<M extends StateMachine> implements AutoCloseable {
         return cut.copies(service).stream().anyMatch(copy -> copy.status().start() <= cursor.position());
     }
 
-    private Restored<M> load(Saved saved) {
+    private Supplier<Restored<M>> fetch(Saved saved) {
         findings.snapshots.increment();
-        return cut.evidence().load(saved.copy, saved.kept.number(), factory);
+        return cut.evidence().fetch(saved.copy, saved.kept.number(), factory);
     }
 }

@@ -100,11 +100,14 @@ final class Doctored implements Evidence {
     }
 
     @Override
-    public <M extends StateMachine> Restored<M> load(
+    public <M extends StateMachine> Supplier<Restored<M>> fetch(
             ClusterSurvey.Copy copy, long snapshot, Function<Memory, M> factory) {
-        Restored<M> state = real.load(copy, snapshot, factory);
-        snapshotFault.accept(copy, state.machine());
-        return state;
+        Supplier<Restored<M>> fetched = real.fetch(copy, snapshot, factory);
+        return () -> {
+            Restored<M> state = fetched.get();
+            snapshotFault.accept(copy, state.machine());
+            return state;
+        };
     }
 
     @Override

@@ -3,10 +3,14 @@ package kestrel.audit;
 import static kestrel.pipeline.spec.ServiceNames.SETTLEMENT;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.lang.ref.WeakReference;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -131,6 +135,22 @@ class PlantedFaultTest {
         assertFinds(
                 new Doctored(cluster).log("shard-0", EACH_COPY.negate(), log -> log.remove(1)),
                 "settlement: .*(pair_seq|regenerates).*");
+    }
+
+    @Test
+    void noServicesStateIsInMemoryTwice() {
+        Map<String, WeakReference<Object>> lastLoaded = new ConcurrentHashMap<>();
+        List<Boolean> earlierWasHeld = new CopyOnWriteArrayList<>();
+        Doctored evidence = new Doctored(cluster).snapshots((copy, machine) -> {
+            WeakReference<Object> earlier = lastLoaded.put(copy.status().service(), new WeakReference<>(machine));
+            if (earlier != null) {
+                System.gc();
+                earlierWasHeld.add(!earlier.refersTo(null));
+            }
+        });
+
+        assertThat(Audit.run(evidence, Replay.Reach.NEWEST).violations()).isEmpty();
+        assertThat(earlierWasHeld).containsOnly(false);
     }
 
     @Test

@@ -25,7 +25,7 @@ public final class ClosingAudit {
             "-Xlog:disable",
             "-Xlog:all=warning:stderr",
             "-XX:+UseParallelGC",
-            "-XX:MaxRAMPercentage=60",
+            "-XX:MaxRAMPercentage=70",
             "-XX:+UseTransparentHugePages",
             "-XX:-UsePerfData");
 

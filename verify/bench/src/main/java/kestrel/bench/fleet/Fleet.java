@@ -298,6 +298,8 @@ public final class Fleet implements Generators {
     }
 
     private List<Decoder> askEach(Command command, BiConsumer<Integer, Encoder> question) {
+        // A lost checker also fails the generators, but it is the cause to name.
+        withJob(members, Member.Job.CHECKER).forEach(Member::throwIfLost);
         List<CompletableFuture<Decoder>> answers = IntStream.range(0, generators.size())
                 .mapToObj(index -> CompletableFuture.supplyAsync(
                         () -> generators.get(index).ask(command, out -> question.accept(index, out)), threads))

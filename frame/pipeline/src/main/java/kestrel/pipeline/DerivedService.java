@@ -37,7 +37,7 @@ import org.jspecify.annotations.Nullable;
  * One twin of a shard, the transfer lane or settlement: it merges its upstream logs, applies them, and appends the
  * output to its own log. After a restart it replays from its snapshot.
  */
-public final class DerivedService implements Source, Store.Owner<DerivedMachine> {
+public final class DerivedService implements Source, StoreOwner<DerivedMachine> {
     private static final int SPARE_SEGMENTS = 2;
 
     /** Longer than an election, or than partitions take to come up together. */

@@ -32,7 +32,7 @@ public final class Rebuilds {
                 if (archiver != null && message.hasRemaining()) {
                     archiver.answerFor(Inventory.read(message));
                 }
-                twin.store().takeOffered(from);
+                twin.store().fetcher.onOffer(from);
             }
         });
     }

@@ -14,7 +14,7 @@ final class Retention {
 
     private final Host host;
     private final String service;
-    private final Store.Owner<?> owner;
+    private final StoreOwner<?> owner;
     private final long graceNanos;
     /** Where the log has ended lately, oldest first. */
     private final ArrayDeque<End> ends = new ArrayDeque<>();
@@ -25,7 +25,7 @@ final class Retention {
     private long graceBytes;
     private long askPeersAt;
 
-    Retention(Host host, String service, Store.Owner<?> owner, long graceNanos) {
+    Retention(Host host, String service, StoreOwner<?> owner, long graceNanos) {
         this.host = host;
         this.service = service;
         this.owner = owner;

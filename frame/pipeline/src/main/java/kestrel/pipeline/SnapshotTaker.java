@@ -20,7 +20,7 @@ final class SnapshotTaker<M extends StateMachine> {
     private static final String WRITING = "writing.partial";
 
     private final Host host;
-    private final Store.Owner<M> owner;
+    private final StoreOwner<M> owner;
     private final Folder folder;
     private final SnapshotSchedule schedule;
     private final TailCopy tail;
@@ -35,7 +35,7 @@ final class SnapshotTaker<M extends StateMachine> {
     private long stallNanos;
 
     SnapshotTaker(
-            Host host, Store.Owner<M> owner, Folder folder, SnapshotSchedule schedule, TailCopy tail, Runnable onKept) {
+            Host host, StoreOwner<M> owner, Folder folder, SnapshotSchedule schedule, TailCopy tail, Runnable onKept) {
         this.host = host;
         this.owner = owner;
         this.folder = folder;

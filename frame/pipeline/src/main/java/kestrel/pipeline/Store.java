@@ -1,9 +1,7 @@
 package kestrel.pipeline;
 
-import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Objects;
-import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import kestrel.log.Archive;
@@ -11,12 +9,10 @@ import kestrel.log.Block;
 import kestrel.log.Cursor;
 import kestrel.log.Folder;
 import kestrel.log.Log;
-import kestrel.log.LogEnd;
 import kestrel.log.LogOptions;
 import kestrel.log.Mark;
 import kestrel.log.Proof;
 import kestrel.log.Restored;
-import kestrel.log.Segments;
 import kestrel.log.SnapshotHeader;
 import kestrel.log.Snapshots;
 import kestrel.log.TailCopy;
@@ -29,7 +25,6 @@ import kestrel.pipeline.stream.Source;
 import kestrel.platform.Agent;
 import kestrel.platform.RarePath;
 import kestrel.platform.Worker;
-import kestrel.state.Memory;
 import kestrel.state.StateMachine;
 import org.jspecify.annotations.Nullable;
 
@@ -38,9 +33,6 @@ import org.jspecify.annotations.Nullable;
  * snapshots, trims, repairs, and starts afresh from another copy's snapshot when its own files cannot catch up.
  */
 public final class Store<M extends StateMachine> {
-    private static final long FETCH_RETRY_NANOS = 200_000_000;
-    private static final String FETCHING = "fetching.partial";
-
     /**
      * Running totals that decide when a snapshot is due.
      *
@@ -49,158 +41,59 @@ public final class Store<M extends StateMachine> {
      */
     public record Progress(long replayBytes, long pinnedBytes, long stateBytes) {}
 
-    /** The service whose files these are. */
-    public interface Owner<M extends StateMachine> {
-        /** Runs on a worker. */
-        M newMachine(Memory memory);
-
-        int inputCount();
-
-        /** The log is open, and reaches at least the state's position. */
-        void onOpened(Log log, Restored<M> state);
-
-        /**
-         * Whether it has a use for its log while its state loads. It may then get {@link #onLogOpened} and later
-         * {@link #onLoaded} in place of {@link #onOpened}.
-         */
-        default boolean opensLogFirst() {
-            return false;
-        }
-
-        /** The log is open, and goes on from that snapshot. The state may yet come from an earlier one. */
-        default void onLogOpened(Log log, SnapshotHeader from) {}
-
-        /** The state for a log that was opened first. */
-        default void onLoaded(Restored<M> state) {}
-
-        /** Whether the log holds choices, which nothing upstream can regenerate. */
-        default boolean holdsChoices() {
-            return false;
-        }
-
-        /** A snapshot was found or fetched with none of its log. A new log, which looks whole, is begun once this returns. */
-        default void onLogLost() {}
-
-        /** Whether another copy's snapshot can be of this service's log, whatever it is wanted for. */
-        default boolean mayTake(SnapshotHeader offered) {
-            return true;
-        }
-
-        /** Whether its log reaches as far as any copy's final entries, as an elected leader's does. */
-        default boolean holdsAllFinalEntries() {
-            return false;
-        }
-
-        /** The log and the state are about to be replaced. */
-        void onClosing();
-
-        /** The state as of now, or null if it cannot be captured now. */
-        @Nullable
-        Restored<M> state();
-
-        /** False while another thread may be changing the state. */
-        default boolean isAtRest() {
-            return true;
-        }
-
-        Progress progress();
-
-        /** Whether the state has caught up with its input. */
-        default boolean isReady() {
-            return true;
-        }
-
-        /** For a derived log: starts to make it again from a state of the past. */
-        default @Nullable Regeneration regenerate(Restored<M> state) {
-            return null;
-        }
-
-        /** Entries before this position will never change. */
-        long finalPosition();
-
-        /** Where an archive of the log starts, or null while that is not known. */
-        default @Nullable Cursor origin() {
-            return Cursor.START;
-        }
-
-        /** Null while that is not known, and nothing is trimmed. */
-        default @Nullable ArchiveScope archiveScope() {
-            return ArchiveScope.ALL;
-        }
-
-        /** The other processes that hold this service. */
-        List<String> peers();
-
-        /** Whether one of those is a retired twin. */
-        default boolean isRetiredPeer(String peer) {
-            return false;
-        }
-
-        /** Those whose pins hold back trimming, or null while that is not known. */
-        @Nullable
-        List<String> consumers();
-    }
-
-    private record Opened<M extends StateMachine>(
-            Snapshots snapshots, @Nullable Log log, long trimmedTo, Restored<M> state) {}
-
     private final Host host;
     private final String service;
     private final LogOptions options;
-    private final Owner<M> owner;
-    private final Folder logFolder;
-    private final Folder snapshotFolder;
+    private final StoreOwner<M> owner;
+    private final StoreFiles<M> files;
     final SnapshotSchedule schedule;
     private final SnapshotTaker<M> taker;
-    private final Mark startMark;
     private final Mark doubtMark;
     final TailCopy tail;
     final Retention retention;
     final @Nullable Archiver archiver;
     private final Worker loader;
-    private final ArrayDeque<String> notes = new ArrayDeque<>();
+    final SnapshotFetcher fetcher;
 
     private @Nullable Snapshots snapshots;
     private @Nullable Log log;
     private @Nullable Scrubber scrubber;
     private boolean inDoubt;
-    private boolean fetching;
     private boolean needsSnapshot;
     /** Where the log begins that lacks its snapshot. An earlier snapshot would cost that log. */
     private long orphanStart;
 
     private boolean closed;
-    /** Loads run on several workers, one after another. */
-    private volatile boolean hasLoaded;
 
-    private @Nullable Link offer;
-    private int fetches;
-    private long fetchAt;
     private long tickAt;
     private @Nullable SnapshotHeader loadedFrom;
 
     public Store(
-            Host host, String service, LogOptions options, long graceNanos, @Nullable Archive archive, Owner<M> owner) {
+            Host host,
+            String service,
+            LogOptions options,
+            long graceNanos,
+            @Nullable Archive archive,
+            StoreOwner<M> owner) {
         this.host = host;
         this.service = service;
         this.options = options;
         this.owner = owner;
-        logFolder = host.folder(logPath(service));
-        snapshotFolder = host.folder(snapshotPath(service));
+        files = new StoreFiles<>(host, service, options, owner);
         schedule = new SnapshotSchedule(host);
         Folder marks = host.folder(marksPath(service));
-        startMark = new Mark(marks, ".start");
         doubtMark = doubtMark(marks);
         inDoubt = doubtMark.get().isPresent();
         // A twin that has moved away leaves empty folders, and a later one begins here with nothing to doubt.
-        if (inDoubt && new Segments(logFolder).starts().isEmpty() && !Snapshots.anyIn(snapshotFolder)) {
+        if (inDoubt && files.isEmpty()) {
             trust();
         }
         tail = new TailCopy(marks, options);
-        taker = new SnapshotTaker<>(host, owner, snapshotFolder, schedule, tail, this::tellNotes);
+        taker = new SnapshotTaker<>(host, owner, files.snapshotFolder, schedule, tail, this::tellNotes);
         retention = new Retention(host, service, owner, graceNanos);
         archiver = archive == null ? null : new Archiver(host, this, archive, marks);
         loader = host.loader();
+        fetcher = new SnapshotFetcher(host, files, this::onFetched);
         recover();
     }
 
@@ -295,57 +188,31 @@ public final class Store<M extends StateMachine> {
      * A log of choices that goes on from the snapshot is kept.
      */
     public void replaceWith(Predicate<SnapshotHeader> useful) {
-        if (offer != null && mayFetch()) {
-            replaceFrom(offer, service, _ -> true);
-            offer = null;
+        if (snapshots != null && fetcher.hasOffer()) {
+            fetcher.fetchOffered(wanted(service, _ -> true));
         }
         replaceFrom(owner.peers(), service, useful.and(owner::mayTake));
     }
 
     /** As {@link #replaceWith}, from the holders of a service whose log this one's continues. */
     public void replaceFrom(List<String> peers, String theirService, Predicate<SnapshotHeader> useful) {
-        if (mayFetch() && !peers.isEmpty()) {
-            replaceFrom(host.mesh().link(peers.get(fetches++ % peers.size())), theirService, useful);
+        if (snapshots != null) {
+            fetcher.fetchFromNext(peers, wanted(theirService, useful));
         }
     }
 
-    private boolean mayFetch() {
-        return !fetching && snapshots != null && host.platform().nanos() >= fetchAt;
-    }
-
-    /** A twin at a dead end is nearly always asking its peer, so this waits for its turn. */
-    void takeOffered(Link tool) {
-        offer = tool;
-    }
-
-    private void replaceFrom(Link peer, String theirService, Predicate<SnapshotHeader> useful) {
-        fetching = true;
-        AtomicReference<SnapshotHeader> offered = new AtomicReference<>();
+    private SnapshotFetcher.Wanted wanted(String theirService, Predicate<SnapshotHeader> useful) {
         boolean mayKeepLog = owner.holdsChoices() && theirService.equals(service);
-        new SnapshotFetch(
-                        peer,
-                        theirService,
-                        host.snapshotWorker,
-                        snapshotFolder,
-                        snapshotFolder.file(FETCHING),
-                        header -> {
-                            offered.set(header);
-                            return !closed && useful.test(header);
-                        },
-                        // The owner may have caught up while the file was being checked.
-                        fetched -> onFetched(
-                                fetched && !closed && useful.test(offered.get()) ? offered.get() : null,
-                                peer,
-                                mayKeepLog))
-                .startFrom(needsSnapshot && mayKeepLog ? orphanStart : 0);
+        long least = needsSnapshot && mayKeepLog ? orphanStart : 0;
+        return new SnapshotFetcher.Wanted(theirService, least, header -> !closed && useful.test(header), mayKeepLog);
     }
 
     /** Loads the newest snapshot again, for an owner whose state ran ahead of a log that has been cut. */
     public void reloadState(Consumer<Restored<M>> done) {
         taker.cancel();
-        Snapshots files = Objects.requireNonNull(snapshots);
+        Snapshots saved = Objects.requireNonNull(snapshots);
         Log current = Objects.requireNonNull(log);
-        host.snapshotWorker.submit(() -> loadState(files), state -> {
+        host.snapshotWorker.submit(() -> files.loadState(saved, Long.MAX_VALUE), state -> {
             tellNotes();
             if (fits(state, current)) {
                 done.accept(state);
@@ -438,10 +305,7 @@ public final class Store<M extends StateMachine> {
         shut();
         host.snapshotWorker.submit(
                 () -> {
-                    snapshotFolder.deleteAll();
-                    logFolder.deleteAll();
-                    tail.delete();
-                    startMark.clear();
+                    files.delete(tail);
                     if (archiver != null) {
                         archiver.deleteMarks();
                     }
@@ -565,12 +429,12 @@ public final class Store<M extends StateMachine> {
 
     /** Starts to make the log again from the newest snapshot that ends at or before a position, if it can be. */
     void regenerate(long position, Consumer<@Nullable Regeneration> started) {
-        Snapshots files = Objects.requireNonNull(snapshots);
+        Snapshots saved = Objects.requireNonNull(snapshots);
         if (owner.holdsChoices()) {
             started.accept(null);
             return;
         }
-        host.snapshotWorker.submit(() -> loadState(files, position), state -> {
+        host.snapshotWorker.submit(() -> files.loadState(saved, position), state -> {
             tellNotes();
             started.accept(owner.regenerate(state));
         });
@@ -619,27 +483,26 @@ public final class Store<M extends StateMachine> {
     }
 
     void verifySnapshots() {
-        Snapshots files = Objects.requireNonNull(snapshots);
-        host.snapshotWorker.submit(files::verify, _ -> tellNotes());
+        Snapshots saved = Objects.requireNonNull(snapshots);
+        host.snapshotWorker.submit(saved::verify, _ -> tellNotes());
     }
 
     /** Checks the snapshots and the whole log now, and describes the damage; an empty text means none. */
     void verify(Consumer<String> done) {
-        Snapshots files = snapshots;
+        Snapshots saved = snapshots;
         Log current = log;
-        if (files == null || current == null) {
+        if (saved == null || current == null) {
             done.accept(Damage.UNREACHABLE);
             return;
         }
         long end = settled();
-        host.snapshotWorker.submit(
-                () -> files.verify() ? findDamage(current, end) : "a snapshot was damaged", damage -> {
-                    tellNotes();
-                    if (!damage.isEmpty()) {
-                        suspectDamage();
-                    }
-                    done.accept(damage);
-                });
+        host.snapshotWorker.submit(() -> StoreFiles.findDamage(saved, current, end), damage -> {
+            tellNotes();
+            if (!damage.isEmpty()) {
+                suspectDamage();
+            }
+            done.accept(damage);
+        });
     }
 
     /** As {@link #verify}, for its archive. */
@@ -651,21 +514,6 @@ public final class Store<M extends StateMachine> {
         } else {
             archiver.verify(log, done);
         }
-    }
-
-    private static String findDamage(Log log, long end) {
-        Block scratch = new Block(log.options().blockBytes());
-        long start;
-        long reached;
-        do {
-            start = log.segments().starts().first();
-            Cursor first = log.segments().startCursor(start);
-            reached = first == null
-                    ? start
-                    : log.segments().scan(first, end, scratch).position();
-            // Trimming may have overtaken the scan.
-        } while (reached < end && reached < log.segments().starts().first());
-        return reached >= end ? "" : "the log does not verify at position " + reached;
     }
 
     /** Whether this copy could do without the others. */
@@ -704,14 +552,14 @@ public final class Store<M extends StateMachine> {
 
     /** The log is read from the newest snapshot's position while that snapshot loads, since it is nearly always intact. */
     private void recover() {
-        loader.submit(this::findFiles, found -> {
+        loader.submit(() -> files.find(archiver), found -> {
             if (closed) {
                 return;
             }
             if (found.hasLostLog) {
                 owner.onLogLost();
             }
-            host.readWorker.submit(() -> readLog(found), () -> useLogFirst(found));
+            host.readWorker.submit(() -> files.readLog(found), () -> useLogFirst(found));
             // An owner that has its log may fetch another snapshot, which must wait for this one to be read.
             Worker worker = owner.opensLogFirst() ? host.snapshotWorker : loader;
             worker.submit(
@@ -720,35 +568,20 @@ public final class Store<M extends StateMachine> {
         });
     }
 
-    private void readLog(StartupFiles found) {
-        found.readLog();
-        LogEnd end = owner.opensLogFirst() ? found.logAfterNewest() : null;
-        found.openedFirst = end == null ? null : openLog(end);
-    }
-
-    private Log openLog(LogEnd end) {
-        return Log.open(end, startMark, host.writeWorker, host.upkeepWorker);
-    }
-
-    /** A derived log stays when another copy's snapshot is taken, since it may have entries that the other lacks. */
-    private @Nullable Folder replacedLog() {
-        return owner.holdsChoices() ? logFolder : null;
-    }
-
     private void useLogFirst(StartupFiles found) {
         Log first = found.openedFirst;
         if (first != null) {
             snapshots = found.snapshots;
-            fetching = false;
+            fetcher.onRecovered();
             log = first;
             host.platform().note(service + " has its log, which ends at " + first.end() + ", and is loading its state");
             owner.onLogOpened(first, Objects.requireNonNull(found.newest));
         }
     }
 
-    private Restored<M> loadFirstState(Snapshots files) {
-        Restored<M> state = loadState(files);
-        taker.rehearse(state, files);
+    private Restored<M> loadFirstState(Snapshots saved) {
+        Restored<M> state = files.loadState(saved, Long.MAX_VALUE);
+        taker.rehearse(state, saved);
         return state;
     }
 
@@ -756,7 +589,7 @@ public final class Store<M extends StateMachine> {
         Log first = found.openedFirst;
         if (first == null) {
             if (!closed) {
-                loader.submit(() -> open(found, state), this::onRecovered);
+                loader.submit(() -> files.open(found, state), this::onRecovered);
             }
             return;
         }
@@ -766,54 +599,13 @@ public final class Store<M extends StateMachine> {
         }
     }
 
-    private StartupFiles findFiles() {
-        Snapshots files = new Snapshots(snapshotFolder, this::noteLater);
-        files.finishReplacing(replacedLog());
-        if (archiver != null) {
-            archiver.readMarks();
-        }
-        Segments segments = new Segments(logFolder);
-        segments.forgetCached();
-        // This stops the process if the files are another cluster's.
-        segments.starts().forEach(segments::startCursor);
-        return new StartupFiles(files, segments, options);
-    }
-
-    private Opened<M> open(StartupFiles found, Restored<M> state) {
-        LogEnd end = found.logAfter(state.header().output());
-        return new Opened<>(found.snapshots, end == null ? null : openLog(end), found.trimmedTo(), state);
-    }
-
-    private Restored<M> loadState(Snapshots files) {
-        return loadState(files, Long.MAX_VALUE);
-    }
-
-    private Restored<M> loadState(Snapshots files, long position) {
-        if (hasLoaded) {
-            host.garbage.onStateDropped();
-        }
-        hasLoaded = true;
-        Restored<M> loaded = files.loadNewestUpTo(position, owner::newMachine, this::expectState);
-        if (loaded != null) {
-            return loaded;
-        }
-        Memory memory = new Memory();
-        return new Restored<>(owner.newMachine(memory), memory, SnapshotHeader.empty(owner.inputCount()));
-    }
-
-    /** The end of the log is read into memory at the same time. */
-    private void expectState(long bytes) {
-        host.garbage.beforeLoad(bytes);
-        host.platform().expectMemory(Math.min(options.cacheBytes(), bytes / 4));
-    }
-
-    private void onRecovered(Opened<M> opened) {
+    private void onRecovered(StoreFiles.Opened<M> opened) {
         tellNotes();
         if (closed) {
             return;
         }
         snapshots = opened.snapshots();
-        fetching = false;
+        fetcher.onRecovered();
         log = opened.log();
         needsSnapshot = log == null;
         orphanStart = opened.trimmedTo();
@@ -827,9 +619,9 @@ public final class Store<M extends StateMachine> {
         begin(current, opened.snapshots(), opened.state(), () -> owner.onOpened(current, opened.state()));
     }
 
-    private void begin(Log current, Snapshots files, Restored<M> state, Runnable tellOwner) {
+    private void begin(Log current, Snapshots saved, Restored<M> state, Runnable tellOwner) {
         loadedFrom = state.header();
-        if (!files.kept().isEmpty()) {
+        if (!saved.kept().isEmpty()) {
             host.platform().reached(RarePath.SNAPSHOT_LOADED);
             host.platform()
                     .note(service + " loaded its snapshot at position "
@@ -841,11 +633,10 @@ public final class Store<M extends StateMachine> {
         schedule.restart(host.platform().nanos(), owner.progress());
     }
 
-    private void onFetched(@Nullable SnapshotHeader fetched, Link peer, boolean mayKeepLog) {
+    private void onFetched(SnapshotHeader fetched, Link peer, boolean mayKeepLog) {
         Snapshots old = snapshots;
-        if (fetched == null || old == null) {
-            fetching = false;
-            fetchAt = host.platform().nanos() + FETCH_RETRY_NANOS;
+        if (old == null) {
+            fetcher.retryLater();
             return;
         }
         host.platform().reached(RarePath.COPIED_FROM_PEER);
@@ -854,7 +645,7 @@ public final class Store<M extends StateMachine> {
         boolean neverOpened = needsSnapshot;
         needsSnapshot = false;
 
-        host.snapshotWorker.submit(() -> mayKeepLog && goesOnFrom(fetched.output()), keepsLog -> {
+        host.snapshotWorker.submit(() -> mayKeepLog && files.logGoesOnFrom(fetched.output()), keepsLog -> {
             if (closed) {
                 return;
             }
@@ -862,7 +653,7 @@ public final class Store<M extends StateMachine> {
             if (neverOpened && !keepsLog) {
                 owner.onLogLost();
             }
-            host.snapshotWorker.submit(() -> install(old, keepsLog), () -> {
+            host.snapshotWorker.submit(() -> files.install(old, keepsLog), () -> {
                 host.platform()
                         .note(service + (keepsLog ? " keeps its log, and takes" : " starts afresh from")
                                 + " the snapshot of " + peer.peer());
@@ -871,22 +662,6 @@ public final class Store<M extends StateMachine> {
                 }
             });
         });
-    }
-
-    /** Commits may rest on this copy of what follows a snapshot. A log that ends just there has lost nothing either. */
-    private boolean goesOnFrom(Cursor snapshot) {
-        Segments segments = new Segments(logFolder);
-        Block scratch = new Block(0);
-        return segments.readAfter(snapshot, Long.MAX_VALUE, options.blockBytes(), scratch)
-                || segments.prove(snapshot, Long.MAX_VALUE, options.blockBytes(), scratch) == Proof.GENUINE;
-    }
-
-    private void install(Snapshots files, boolean keepsLog) {
-        if (keepsLog) {
-            files.add(snapshotFolder.file(FETCHING));
-        } else {
-            files.replaceAll(snapshotFolder.file(FETCHING), replacedLog());
-        }
     }
 
     private void shut() {
@@ -925,20 +700,12 @@ public final class Store<M extends StateMachine> {
         }
     }
 
-    private void noteLater(String note) {
-        synchronized (notes) {
-            notes.add(note);
-        }
-    }
-
     private void tellNotes() {
-        synchronized (notes) {
-            for (String note = notes.poll(); note != null; note = notes.poll()) {
-                host.platform().reached(RarePath.SNAPSHOT_DAMAGED);
-                host.platform().note(note);
-                if (snapshots != null && snapshots.kept().isEmpty()) {
-                    schedule.onAllLost();
-                }
+        for (String note = files.notes.poll(); note != null; note = files.notes.poll()) {
+            host.platform().reached(RarePath.SNAPSHOT_DAMAGED);
+            host.platform().note(note);
+            if (snapshots != null && snapshots.kept().isEmpty()) {
+                schedule.onAllLost();
             }
         }
     }

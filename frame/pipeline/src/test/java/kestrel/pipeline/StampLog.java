@@ -28,7 +28,7 @@ import kestrel.state.StateMachine;
 import org.jspecify.annotations.Nullable;
 
 /** A process with the least service that a {@link Store} can hold: it logs the stamps that a test gives it. */
-public final class StampLog implements Agent, Source, Store.Owner<StampLog.Stateless> {
+public final class StampLog implements Agent, Source, StoreOwner<StampLog.Stateless> {
     public static final String CONSUMER = "consumer";
 
     /** A service of this name opens its log first, as funds does. */

@@ -12,6 +12,7 @@ import kestrel.log.Restored;
 import kestrel.log.SnapshotHeader;
 import kestrel.pipeline.Host;
 import kestrel.pipeline.Store;
+import kestrel.pipeline.StoreOwner;
 import kestrel.pipeline.health.Condition;
 import kestrel.pipeline.health.Health;
 import kestrel.pipeline.health.Vital;
@@ -67,7 +68,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param <A> what writes a leader's entries
  */
-public abstract sealed class Replica<A extends LogAuthor> implements Source, Store.Owner<ReplicatedMachine>
+public abstract sealed class Replica<A extends LogAuthor> implements Source, StoreOwner<ReplicatedMachine>
         permits FundsReplica, OrderReplica {
     private static final int SPARE_SEGMENTS = 4;
     private static final long LIVE_WITHIN_BYTES = 256 * 1024;

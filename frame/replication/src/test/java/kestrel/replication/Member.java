@@ -12,6 +12,7 @@ import kestrel.log.Restored;
 import kestrel.log.SnapshotHeader;
 import kestrel.pipeline.Host;
 import kestrel.pipeline.Store;
+import kestrel.pipeline.StoreOwner;
 import kestrel.pipeline.mesh.Leaders;
 import kestrel.pipeline.mesh.Mesh;
 import kestrel.pipeline.spec.ClusterSpec;
@@ -32,7 +33,7 @@ import kestrel.state.StateMachine;
 import org.jspecify.annotations.Nullable;
 
 /** A member's real consensus and files, with no machine above them. */
-public final class Member implements Agent, Store.Owner<Member.Stateless> {
+public final class Member implements Agent, StoreOwner<Member.Stateless> {
     private static final String SERVICE = ServiceNames.funds(0);
 
     static final class Stateless implements StateMachine {

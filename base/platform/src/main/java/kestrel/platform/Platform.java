@@ -55,6 +55,9 @@ public interface Platform {
         return false;
     }
 
+    /** Says whether clients wait for this process, as they do until it is first called. Only then is polling worth a core. */
+    default void setAwaited(boolean awaited) {}
+
     /** The share of its time that the process's thread has lately waited for a core because of other programs. */
     default double starvedShare() {
         return 0;

@@ -89,6 +89,7 @@ public final class EventLoop implements Platform, AutoCloseable {
     private boolean mayStarve;
     private int leastCoresForOffloadThread = LEAST_CORES_FOR_PARTNER;
     private volatile boolean ownsCore;
+    private volatile boolean isAwaited = true;
     private volatile boolean stopping;
     private volatile boolean closed;
 
@@ -264,7 +265,15 @@ public final class EventLoop implements Platform, AutoCloseable {
 
     @Override
     public boolean polls() {
-        return ownsCore || options.spin();
+        return (ownsCore && isAwaited) || options.spin();
+    }
+
+    @Override
+    public void setAwaited(boolean awaited) {
+        // Each turn calls this, and a volatile write is a fence.
+        if (isAwaited != awaited) {
+            isAwaited = awaited;
+        }
     }
 
     @Override
@@ -427,7 +436,7 @@ public final class EventLoop implements Platform, AutoCloseable {
     private void waitForEvents(long waitNanos) {
         if (waitNanos == 0 || options.spin()) {
             netty.runNow();
-        } else if (ownsCore) {
+        } else if (polls()) {
             linger(waitNanos);
         } else if (options.transport() == Transport.EPOLL) {
             netty.run(waitNanos);

@@ -53,6 +53,18 @@ class EventLoopTest {
     }
 
     @Test
+    void aLoopWithItsOwnCorePollsOnlyWhileClientsWaitForIt() {
+        try (EventLoop loop = new EventLoop()) {
+            loop.poller().setOwnsCore(true);
+            loop.setAwaited(false);
+            assertThat(loop.polls()).isFalse();
+
+            loop.setAwaited(true);
+            assertThat(loop.polls()).isEqualTo(Transport.best() == Transport.EPOLL);
+        }
+    }
+
+    @Test
     void anIdleLoopBlocksUntilTheDeadline() {
         int[] steps = {0};
         try (EventLoop loop = new EventLoop()) {

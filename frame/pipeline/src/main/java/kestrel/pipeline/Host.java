@@ -233,6 +233,10 @@ public final class Host {
         return streamServer.isAwaited(source);
     }
 
+    public boolean isAnyAwaited() {
+        return streamServer.isAnyAwaited();
+    }
+
     /** Sends consumers what the services produced in this turn. */
     public long serve(long nowNanos) {
         long deadline = streamServer.step(nowNanos);

@@ -118,6 +118,10 @@ public final class StreamServer implements Agent {
         return due;
     }
 
+    public boolean isAnyAwaited() {
+        return !awaited.isEmpty();
+    }
+
     public boolean isAwaited(Source source) {
         return awaited.contains(source);
     }

@@ -126,6 +126,11 @@ public final class FaultyMachine implements Platform {
     }
 
     @Override
+    public void setAwaited(boolean awaited) {
+        real.setAwaited(awaited);
+    }
+
+    @Override
     public double starvedShare() {
         return real.starvedShare();
     }

@@ -9,6 +9,7 @@ import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.locks.LockSupport;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
@@ -144,7 +145,11 @@ class PlantedFaultTest {
         Doctored evidence = new Doctored(cluster).snapshots((copy, machine) -> {
             WeakReference<Object> earlier = lastLoaded.put(copy.status().service(), new WeakReference<>(machine));
             if (earlier != null) {
-                System.gc();
+                // A thread that has just handed the state over may still have it on its stack.
+                for (int tries = 0; tries < 300 && !earlier.refersTo(null); tries++) {
+                    System.gc();
+                    LockSupport.parkNanos(tries * 1_000_000L);
+                }
                 earlierWasHeld.add(!earlier.refersTo(null));
             }
         });

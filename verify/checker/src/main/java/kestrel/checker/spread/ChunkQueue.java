@@ -14,12 +14,13 @@ import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The sealed chunks of one stream of a {@link Recording}, oldest first. A backlog moves to a temporary file, so a checker that is
- * slower than the traffic only ends later. The file's places are reused, so it is as large as the largest backlog. The recording
+ * slower than the traffic only ends later. The file's places are reused, so it is as large as the largest backlog. The packing
  * thread never waits for it. A chunk's bytes end at its position.
  */
 final class ChunkQueue implements AutoCloseable {
@@ -32,6 +33,8 @@ final class ChunkQueue implements AutoCloseable {
     private final long maxChunks;
     private final Queue<ByteBuffer> inMemory = new ConcurrentLinkedQueue<>();
     private final AtomicInteger inMemoryCount = new AtomicInteger();
+    /** A permit for each chunk, in memory or in the file. */
+    private final Semaphore waiting = new Semaphore(0);
     /** Chunks are reused, since allocating large arrays stalled every sender for a tenth of a second. */
     private final Queue<byte[]> free = new ConcurrentLinkedQueue<>();
 
@@ -65,9 +68,24 @@ final class ChunkQueue implements AutoCloseable {
                     "neither the checker nor the disk of " + folder + " keeps up with the record");
         }
         inMemory.add(chunk);
+        waiting.release();
     }
 
-    synchronized @Nullable ByteBuffer poll() {
+    boolean isEmpty() {
+        return waiting.availablePermits() == 0;
+    }
+
+    /** Waits for a chunk, or returns null once the queue is closed. */
+    @Nullable
+    ByteBuffer take() {
+        waiting.acquireUninterruptibly();
+        return poll();
+    }
+
+    private synchronized @Nullable ByteBuffer poll() {
+        if (closed) {
+            return null;
+        }
         if (file == null || inFile.isEmpty()) {
             return pollMemory();
         }
@@ -117,6 +135,7 @@ final class ChunkQueue implements AutoCloseable {
     @Override
     public synchronized void close() {
         closed = true;
+        waiting.release();
         try {
             if (file != null) {
                 file.close();

@@ -5,45 +5,44 @@ import java.io.OutputStream;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.Arrays;
-import java.util.Objects;
-import java.util.concurrent.CountDownLatch;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.LongSupplier;
 import kestrel.checker.History;
 import kestrel.checker.recording.Header;
-import kestrel.checker.recording.Packer;
+import kestrel.checker.recording.Lane;
 import kestrel.checker.recording.Recorder;
 import kestrel.checker.recording.Sink;
 
 /**
- * One thread's history, on its way to the pair stages of a spread check. It is a stream for each stage, and the recording thread
- * never waits for one.
+ * One thread's history, on its way to the pair stages of a spread check. The recording thread only reads the clock and copies
+ * each record. Another thread packs them into a stream for each stage, so the first takes no lock and never waits for a stream.
  *
  * <p>Its ticks are microseconds, so recordings need no common counter. Where a {@link Recorder} must show that one record came
  * before another, the second gets a higher tick even if the clock has not moved. Between recordings the order may be wrong by their
  * clocks' error. That cannot accuse the venue: what one client does reaches another only after four network hops or more.
  */
 public final class Recording implements AutoCloseable {
-    /** A stage hears of a quiet recording this often. Each time takes the recording thread's lock. */
-    private static final long QUIET_MILLIS = 100;
+    private static final long PACK_NANOS = 5_000_000;
 
+    private static final int PASSES_PER_FLUSH = 16;
+
+    private static final long SPILL_NANOS = 100_000_000;
     private static final int TOKEN_BITS = 40;
 
     private final int number;
     private final History history;
     private final LongSupplier clockMicros;
-    private final Packer[] open;
+    private final Lane unpacked = new Lane(() -> this.stopped);
     private final ChunkQueue[] sealed;
+    private final StreamPacker packer;
     private final Workers workers = new Workers();
-    /** Wakes the sending threads at the end. */
-    private final CountDownLatch ending = new CountDownLatch(1);
-
-    private long recorderTick;
-    private long tick;
-    private boolean ended;
+    private volatile boolean ended;
+    private volatile boolean stopped;
     private volatile boolean closed;
+
+    // The recording thread's.
+    private long recorderTick;
 
     /**
      * Starts an empty recording.
@@ -59,8 +58,7 @@ public final class Recording implements AutoCloseable {
         int stages = division.pairStages();
         sealed = new ChunkQueue[stages];
         Arrays.setAll(sealed, _ -> new ChunkQueue(folder, maxBytes / stages));
-        open = new Packer[stages];
-        Arrays.setAll(open, stage -> new Packer(sealed[stage].emptyChunk()));
+        packer = new StreamPacker(sealed);
         Sink[] sinks = new Sink[stages];
         Arrays.setAll(sinks, stage -> (Sink) (words, at) -> write(stage, words, at));
         // Tokens come from this counter, and must not meet another recording's.
@@ -71,9 +69,10 @@ public final class Recording implements AutoCloseable {
         return history;
     }
 
-    /** Starts the threads that send the streams, and that move any backlog to disk. */
+    /** Starts the threads that pack the streams, send them, and move any backlog to disk. */
     public void startSending(Outlets outlets) {
-        for (int i = 0; i < open.length; i++) {
+        workers.start("pack-" + number, this::packUntilEnded);
+        for (int i = 0; i < sealed.length; i++) {
             int stage = i;
             workers.start(
                     "record-" + number + "-" + stage, () -> send(stage, outlets.open(Route.records(number, stage))));
@@ -81,7 +80,7 @@ public final class Recording implements AutoCloseable {
         workers.start("spill-" + number, () -> {
             while (!closed) {
                 if (!spill()) {
-                    LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(QUIET_MILLIS));
+                    LockSupport.parkNanos(SPILL_NANOS);
                 }
             }
         });
@@ -92,9 +91,8 @@ public final class Recording implements AutoCloseable {
     }
 
     /** Nothing more is recorded. */
-    public synchronized void end() {
+    public void end() {
         ended = true;
-        ending.countDown();
     }
 
     /** Gives up on what has not been sent, and deletes what is on disk. */
@@ -113,51 +111,47 @@ public final class Recording implements AutoCloseable {
         return any;
     }
 
+    /**
+     * Packs all that has been recorded. A record that was timed before this pass and is published after it counts as made at the pass,
+     * which is true enough: what it records has not left yet, or arrived earlier still.
+     */
+    void packRecorded() {
+        long nowMicros = clockMicros.getAsLong();
+        unpacked.drain(Long.MAX_VALUE, packer);
+        packer.advanceTo(nowMicros);
+    }
+
+    private void write(int stage, long[] words, int at) {
+        if (!ended) {
+            long tick = words[at + Header.TICK];
+            words[at + Header.TICK] = StreamPacker.note(clockMicros.getAsLong(), stage, tick != recorderTick);
+            recorderTick = tick;
+            unpacked.accept(words, at);
+        }
+    }
+
+    private void packUntilEnded() {
+        try {
+            for (long pass = 1; !ended && !closed; pass++) {
+                packRecorded();
+                if (pass % PASSES_PER_FLUSH == 0) {
+                    packer.flush();
+                }
+                LockSupport.parkNanos(PACK_NANOS);
+            }
+            packRecorded();
+            packer.end();
+        } finally {
+            stopped = true;
+        }
+    }
+
     @SuppressWarnings("ByteBufferBackingArray") // every chunk has an array of its own
     private void send(int stage, OutputStream out) throws IOException {
-        while (!closed) {
-            ByteBuffer chunk = sealed[stage].poll();
-            boolean isQuiet = chunk == null;
-            if (chunk == null) {
-                byte[] next = sealed[stage].emptyChunk();
-                synchronized (this) {
-                    tick = Math.max(tick, clockMicros.getAsLong());
-                    sealed[stage].add(open[stage].seal(ended ? Packer.ENDED : tick, next));
-                }
-                chunk = Objects.requireNonNull(sealed[stage].poll());
-            }
+        for (ByteBuffer chunk = sealed[stage].take(); chunk != null; chunk = sealed[stage].take()) {
             out.write(chunk.array(), 0, chunk.position());
             out.flush();
-            if (chunk.getLong(Integer.BYTES) == Packer.ENDED) {
-                return;
-            }
             sealed[stage].recycle(chunk);
-            if (isQuiet) {
-                rest();
-            }
-        }
-    }
-
-    private void rest() {
-        try {
-            var _ = ending.await(QUIET_MILLIS, TimeUnit.MILLISECONDS);
-        } catch (InterruptedException e) {
-            throw new IllegalStateException(e);
-        }
-    }
-
-    private synchronized void write(int stage, long[] words, int at) {
-        if (ended) {
-            return;
-        }
-        // The clock is corrected now and then, but a recording never goes back.
-        tick = Math.max(clockMicros.getAsLong(), words[at + Header.TICK] == recorderTick ? tick : tick + 1);
-        recorderTick = words[at + Header.TICK];
-        words[at + Header.TICK] = tick;
-        Packer packer = open[stage];
-        packer.accept(words, at);
-        if (packer.size() > ChunkQueue.CHUNK_BYTES - Packer.maxBytes(Recorder.MAX_RECORD_WORDS)) {
-            sealed[stage].add(packer.seal(tick, sealed[stage].emptyChunk()));
         }
     }
 }

@@ -86,6 +86,7 @@ class RecordingTest {
             history.accepted(1, lastId, pair, 0, 0);
             history.done(1, lastId, pair, ++pairSeqs[pair], Outcome.TOO_LATE);
         }
+        recording.packRecorded();
     }
 
     private static Verdict check(Recording recording) {

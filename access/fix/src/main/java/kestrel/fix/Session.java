@@ -37,8 +37,6 @@ final class Session implements SessionContext, Inbound.Listener {
     /** Keeps the recorded cursor well within the shard logs. */
     private static final long PROGRESS_NANOS = 2_000_000_000L;
 
-    /** Between blocks that are on their way together. Closer ones would mostly share a commit. */
-    private static final long BLOCK_GAP_NANOS = 200_000;
 
     /** Requests leave for funds between turns, so the start of a burst is on its way while the rest is parsed. */
     private static final int MESSAGES_PER_TURN = 48;
@@ -471,8 +469,7 @@ final class Session implements SessionContext, Inbound.Listener {
         if (stage == Stage.ENDING && open.outbound.position() > position) {
             stageNanos = nowNanos;
         }
-        boolean crowded = store.sessionStore.isWriting() && nowNanos - sealedNanos < BLOCK_GAP_NANOS;
-        if (stage == Stage.OVER || crowded || !store.sessionStore.canSeal() || !open.venue.maySeal()) {
+        if (stage == Stage.OVER || !store.sessionStore.canSeal(nowNanos) || !open.venue.maySeal()) {
             return more;
         }
         long decided = open.venue.entry.decidedSeq(open.inbound.expected());

@@ -28,7 +28,18 @@ final class SessionStore {
     private static final int LENGTH_BYTES = 2;
 
     private static final int SPARE_BYTES = 4096;
-    private static final int MAX_PIECES_IN_FLIGHT = 8;
+    private static final int MAX_PIECES_IN_FLIGHT = 32;
+    private static final long MAX_BYTES_IN_FLIGHT = 8L * SessionStoreCall.MAX_PIECE_BYTES;
+
+    /** Between blocks that are on their way together. Closer ones would mostly share a commit. */
+    private static final long LEAST_GAP_NANOS = 200_000;
+
+    /**
+     * The gap is at least one part in this many of the time that the oldest has waited. So while funds is slow, orders go on leaving for
+     * it, in fewer blocks. At an even pace the last block that may be on its way would soon have left.
+     */
+    private static final int GAP_PART = 5;
+
     private static final int MAX_READS_IN_FLIGHT = 4;
     private static final long SCARCE_BYTES = 8 << 20;
 
@@ -39,13 +50,15 @@ final class SessionStore {
         final boolean endsBlock;
         final long start;
         final boolean idle;
+        final long sealedNanos;
         final Decoder bytes = new Decoder();
         boolean inFlight;
         boolean stored;
         /** It reached funds before an earlier piece, and waits until it is the first. */
         boolean overtook;
 
-        Piece(long from, long to, boolean endsBlock, long start, boolean idle) {
+        Piece(long from, long to, boolean endsBlock, long start, boolean idle, long sealedNanos) {
+            this.sealedNanos = sealedNanos;
             this.idle = idle;
             this.from = from;
             this.to = to;
@@ -188,8 +201,15 @@ final class SessionStore {
         return durable < sealed;
     }
 
-    boolean canSeal() {
-        return pieces.size() < MAX_PIECES_IN_FLIGHT;
+    /** If not, the reply to a block will wake the session. */
+    boolean canSeal(long nowNanos) {
+        if (pieces.isEmpty()) {
+            return true;
+        }
+        long gapNanos = Math.max(LEAST_GAP_NANOS, (nowNanos - pieces.getFirst().sealedNanos) / GAP_PART);
+        return nowNanos - pieces.getLast().sealedNanos >= gapNanos
+                && pieces.size() < MAX_PIECES_IN_FLIGHT
+                && sealed - pieces.getFirst().from < MAX_BYTES_IN_FLIGHT;
     }
 
     long unsealedBytes() {
@@ -255,6 +275,7 @@ final class SessionStore {
 
     /** Starts to write a block. See {@link SessionStoreCall.Append}. */
     void seal(boolean idle, long needed) {
+        long nowNanos = context.nanos();
         neededBytes = needed;
         if (start > base && start <= durable) {
             int kept = (int) length();
@@ -266,7 +287,7 @@ final class SessionStore {
         for (long end = align(); sealed < end; sealed = pieces.getLast().to) {
             long to = Math.min(end, sealed + SessionStoreCall.MAX_PIECE_BYTES);
             // The start may lie in a later piece, and counts only with the last.
-            pieces.add(new Piece(sealed, to, to == end, Math.min(start, to), idle));
+            pieces.add(new Piece(sealed, to, to == end, Math.min(start, to), idle, nowNanos));
         }
         writePieces();
     }
@@ -278,7 +299,7 @@ final class SessionStore {
     private void writePieces() {
         int place = 0;
         for (Piece piece : pieces) {
-            if (place == MAX_PIECES_IN_FLIGHT || (piece.overtook && place > 0)) {
+            if (piece.from - pieces.getFirst().from >= MAX_BYTES_IN_FLIGHT || (piece.overtook && place > 0)) {
                 return;
             }
             if (!piece.inFlight && !piece.stored) {

@@ -37,7 +37,6 @@ final class Session implements SessionContext, Inbound.Listener {
     /** Keeps the recorded cursor well within the shard logs. */
     private static final long PROGRESS_NANOS = 2_000_000_000L;
 
-
     /** Requests leave for funds between turns, so the start of a burst is on its way while the rest is parsed. */
     private static final int MESSAGES_PER_TURN = 48;
 

@@ -37,7 +37,7 @@ final class OptionValues {
     private static final int ORIGIN_KEY = 2;
     private static final int NAME_CHECK_KEY = 4;
     private static final int STATES_SIDE_KEY = 6;
-    private static final int TARGET_NAME_KEY = 9;
+    static final int TARGET_NAME_KEY = 9;
     private static final int STATES_NO_EXPIRY_KEY = 10;
 
     final Label label = new Label();

@@ -4,7 +4,7 @@ import static kestrel.protocol.VarintWindow.READ_BYTES;
 import static kestrel.protocol.VarintWindow.after;
 
 /**
- * A request in a shard's log that has no options and touches no order but its own, with its one or two events. Nine in ten
+ * A request in a shard's log that has no options but its names, and touches no order but its own, with its one or two events. Nine in ten
  * are like that. Only its head is decoded; the rest is found by counting where varints end, and can be copied as it is.
  *
  * <p>The kinds of request and the lengths of their numbers are as good as random, so nothing here branches on them.
@@ -27,6 +27,8 @@ public final class PlainResult {
     public long clientOrderId;
 
     private final Decoder longVarint = new Decoder();
+    private final NamedResult named = new NamedResult();
+    private boolean isNamed;
     private int firstByte;
     private int session;
     private long number;
@@ -69,8 +71,43 @@ public final class PlainResult {
         int pairAt = after(ends);
         ends &= ends - 1;
         int pairEnd = after(ends);
-        ends &= ends - (1 - isZero(action ^ Action.NEW.ordinal()));
-        ends &= ends - (isPriced & ~isZero(first & RequestCodec.MARKET));
+        int hasTarget = 1 - isZero(action ^ Action.NEW.ordinal());
+        int hasMaxSpend = isPriced & ~isZero(first & RequestCodec.MARKET);
+        isNamed = pairEnd - pairAt > MAX_PAIR_BYTES;
+        int end;
+        if (!isNamed) {
+            ends &= ends - hasTarget;
+            ends &= ends - hasMaxSpend;
+            end = findEvents(entry, ends, isPriced);
+        } else if (pairEnd <= Math.min(VarintWindow.BYTES, entry.remaining())) {
+            long flags = varint(source, start + pairAt, pairEnd - pairAt) >>> Integer.SIZE;
+            int terms = hasTarget + hasMaxSpend + 3 * isPriced;
+            end = named.read(source, start + pairEnd, start + entry.remaining(), flags, terms) - start;
+        } else {
+            return false;
+        }
+        if (end < 0) {
+            return false;
+        }
+        // What is absent reads as zero.
+        account = varint(source, start + 1, sessionAt - 1) | (codec.account & (hasAccount - 1L));
+        session = (int) varint(source, start + sessionAt, numberAt - sessionAt) | (codec.session & (hasNumber - 1));
+        number = codec.number + Decoder.unzigzag(varint(source, start + numberAt, idAt - numberAt)) + 1 - hasNumber;
+        clientOrderId = codec.clientOrderId + Decoder.unzigzag(varint(source, start + idAt, pairAt - idAt));
+        codec.remember(account, session, number, clientOrderId);
+        firstByte = first;
+        bytes = source;
+        termsAt = start + pairAt;
+        pairBytes = pairEnd - pairAt;
+        entry.skip(end);
+        return true;
+    }
+
+    /** For a request without flags. Returns how far from its start its last event ends, or a negative number. */
+    private int findEvents(Decoder entry, long endsFromPrice, int isPriced) {
+        byte[] source = entry.array();
+        int start = entry.offset();
+        long ends = endsFromPrice;
         // The price, the quantity, the lock and the pair sequence number.
         ends &= ends - isPriced;
         ends &= ends - isPriced;
@@ -90,29 +127,14 @@ public final class PlainResult {
         int secondReleased = after(ends);
         ends &= ends - hasSecond;
         int end = after(ends);
-        if (end > Math.min(VarintWindow.BYTES, entry.remaining())
-                || pairEnd - pairAt > MAX_PAIR_BYTES
-                || isOwnEvent(source[start + event]) == 0
-                || (end < entry.remaining() && !RequestCodec.startsRequest(source[start + end]))) {
-            return false;
-        }
-
-        // What is absent reads as zero.
-        account = varint(source, start + 1, sessionAt - 1) | (codec.account & (hasAccount - 1L));
-        session = (int) varint(source, start + sessionAt, numberAt - sessionAt) | (codec.session & (hasNumber - 1));
-        number = codec.number + Decoder.unzigzag(varint(source, start + numberAt, idAt - numberAt)) + 1 - hasNumber;
-        clientOrderId = codec.clientOrderId + Decoder.unzigzag(varint(source, start + idAt, pairAt - idAt));
-        codec.remember(account, session, number, clientOrderId);
-        firstByte = first;
-        bytes = source;
-        termsAt = start + pairAt;
-        pairBytes = pairEnd - pairAt;
         eventAt = start + event;
         eventEnd = start + released;
         secondEventAt = start + second;
         secondEventEnd = start + secondReleased;
-        entry.skip(end);
-        return true;
+        boolean isOther = end > Math.min(VarintWindow.BYTES, entry.remaining())
+                || isOwnEvent(source[start + event]) == 0
+                || (end < entry.remaining() && !RequestCodec.startsRequest(source[start + end]));
+        return isOther ? -1 : end;
     }
 
     public int pair() {
@@ -128,6 +150,11 @@ public final class PlainResult {
         byte[] to = out.array();
         at = codec.writeHead(firstByte, account, session, number, clientOrderId, to, at);
         int resting = restingByte | (firstByte & RequestCodec.SELL) * (ResultWriter.SELL / RequestCodec.SELL);
+        if (isNamed) {
+            out.rewind(at);
+            named.copyTo(bytes, termsAt, resting, doneByte, out);
+            return;
+        }
         System.arraycopy(bytes, termsAt, to, at, eventEnd - termsAt);
         to[at + eventAt - termsAt] = renamed(bytes[eventAt], resting, doneByte);
         at += eventEnd - termsAt;
@@ -136,12 +163,12 @@ public final class PlainResult {
         out.rewind(at + secondEventEnd - secondEventAt);
     }
 
-    private static byte renamed(int event, int restingByte, int doneByte) {
+    static byte renamed(int event, int restingByte, int doneByte) {
         int restingMask = -isZero(event ^ LaneRecord.RESTING.firstByte());
         return (byte) ((restingByte & restingMask) | (((event ^ DONE) | doneByte) & ~restingMask));
     }
 
-    private static int isOwnEvent(byte firstByte) {
+    static int isOwnEvent(byte firstByte) {
         return (int) (OWN_EVENTS >>> ((firstByte & 0xFF) >> 2)) & isZero(firstByte & RequestCodec.ACTION_MASK);
     }
 

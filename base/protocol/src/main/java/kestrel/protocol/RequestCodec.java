@@ -36,7 +36,7 @@ public final class RequestCodec {
     private static final long EXPIRES_BY_TIMER = MASS_CANCEL << 2;
     private static final long RESENT = MASS_CANCEL << 3;
     private static final long FIRST_SENT = MASS_CANCEL << 4;
-    private static final long FIELDS = MASS_CANCEL << 10;
+    static final long FIELDS = MASS_CANCEL << 10;
     private static final long QUOTE = MASS_CANCEL << 11;
     private static final long PROTECT = MASS_CANCEL << 12;
 

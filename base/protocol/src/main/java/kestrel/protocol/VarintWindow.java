@@ -30,10 +30,12 @@ final class VarintWindow {
 
     /** Zero if the length is. */
     static long varint(byte[] source, int at, int length, Decoder spare) {
-        if (length >= Long.BYTES) {
+        if (length > Long.BYTES) {
             return spare.wrap(source, at, length).varint();
         }
-        return valueOf(Bytes.getLong(source, at) & ((1L << (length * Byte.SIZE)) - 1));
+        // In two steps, since a shift by 64 would do nothing.
+        int half = length * (Byte.SIZE / 2);
+        return valueOf(Bytes.getLong(source, at) & ~(-1L << half << half));
     }
 
     /** Of a varint's bytes, the first in the low byte, with zeros after them. */

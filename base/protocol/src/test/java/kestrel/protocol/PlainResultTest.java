@@ -17,9 +17,9 @@ class PlainResultTest {
     @Property(tries = 500)
     void theShortcutGivesAClientTheSameBytes(@ForAll long seed) {
         Random random = new Random(seed);
-        Encoder entry = entry(random, 1 + random.nextInt(40), random.nextBoolean() ? 20 : 63);
+        Encoder entry = entry(random, 1 + random.nextInt(40), random.nextBoolean() ? 20 : 63, 50 * random.nextInt(3));
         // What follows an entry in its array looks like more of it.
-        Encoder array = new Encoder().raw(entry).raw(entry(random, 20, 20));
+        Encoder array = new Encoder().raw(entry).raw(entry(random, 20, 20, 0));
         for (int i = 0; i < 3 && random.nextBoolean(); i++) {
             array.array()[entry.size() + i] = (byte) LaneRecord.RESTING.firstByte();
         }
@@ -29,8 +29,17 @@ class PlainResultTest {
     }
 
     @Example
+    void mostNamedRequestsTakeTheShortcutToo() {
+        Encoder entry = entry(new Random(1), 1000, 53, 100);
+
+        reports(entry.array(), entry.size(), true);
+
+        assertThat(shortcuts).isBetween(600, 900);
+    }
+
+    @Example
     void mostRequestsTakeTheShortcut() {
-        Encoder entry = entry(new Random(1), 1000, 20);
+        Encoder entry = entry(new Random(1), 1000, 20, 0);
 
         reports(entry.array(), entry.size(), true);
 
@@ -67,15 +76,19 @@ class PlainResultTest {
         return List.of(Arrays.toString(frame.toArray()), named, in.leavesWork());
     }
 
-    private static Encoder entry(Random random, int requests, int bits) {
+    private static Encoder entry(Random random, int requests, int bits, int percentNamed) {
         Encoder out = new Encoder();
         ResultWriter writer = new ResultWriter().wrap(out);
+        writer.referToNames(true);
         Request request = new Request();
         for (int i = 0; i < requests; i++) {
             long account = random.nextBoolean() ? request.account : number(random, bits);
             int session = random.nextBoolean() ? request.session : random.nextInt(1 << 20);
             long number = random.nextBoolean() ? request.number + 1 : number(random, bits);
             fill(request, account, random, bits);
+            if (random.nextInt(100) < percentNamed) {
+                name(request, random);
+            }
             request.session = session;
             request.number = number;
             writer.request(request, i + 1);
@@ -104,6 +117,25 @@ class PlainResultTest {
         request.locked = number(random, bits);
     }
 
+    private static void name(Request request, Random random) {
+        request.withOnce().withLabel(text(random)).withSelfTrade(SelfTrade.values()[random.nextInt(2)]);
+        if (request.action != Action.NEW) {
+            request.withTargetName(text(random));
+        }
+        switch (random.nextInt(40)) {
+            case 0 -> request.withValidUntil(5);
+            case 1 -> request.withExpiry(5);
+            case 2 -> request.withStop(5);
+            default -> {}
+        }
+    }
+
+    private static String text(Random random) {
+        return random.nextInt(4) == 0
+                ? ""
+                : "~A 0".repeat(12).substring(random.nextInt(RequestOptions.MAX_LABEL_CHARS));
+    }
+
     private static void events(ResultWriter writer, Request request, Random random, int bits) {
         switch (random.nextInt(25)) {
             case 0 -> writer.trade(new Trade());
@@ -113,6 +145,13 @@ class PlainResultTest {
             default -> {}
         }
         for (int left = random.nextInt(20) == 0 ? 3 : 1 + random.nextInt(2); left > 0; left--) {
+            if (request.isTracked() && random.nextInt(4) > 0) {
+                String label = List.of(
+                                request.label().toString(), request.targetName().toString(), text(random))
+                        .get(random.nextInt(3));
+                writer.orderState(
+                        OrderState.stored(label, number(random, bits), 9, random.nextInt(2), number(random, bits)));
+            }
             if (random.nextBoolean()) {
                 writer.resting(number(random, bits), number(random, bits));
             } else {

@@ -88,6 +88,7 @@ final class Dialer {
     private final Encoder out = new Encoder(64);
     private final Decoder in = Decoder.lenient();
     private final FailbackTimer homing;
+    private final MoveBackoff backoff = new MoveBackoff();
     private final List<Line> candidates = new ArrayList<>();
     private @Nullable Line current;
     private final @Nullable StandbyNeed standbyNeed;
@@ -342,7 +343,7 @@ final class Dialer {
         /** Silence is timed from a ping, so that a pause of this process is not blamed on the gateway. */
         long watch(long nowNanos, boolean waiting) {
             waitingSinceNanos = waiting ? Math.min(waitingSinceNanos, nowNanos) : NEVER;
-            boolean isQuick = waiting && standby != null;
+            boolean isQuick = waiting && standby != null && backoff.waitNanos(nowNanos) == 0;
             if (heard) {
                 heard = false;
                 detector.onHeard(nowNanos);
@@ -614,6 +615,9 @@ final class Dialer {
                     // How long that silence lasts will not be heard, and it may be this host's own noise.
                     detector.allowForNoise(platform.nanos());
                 }
+                if (current.trouble() > 0) {
+                    backoff.onMove(platform.nanos());
+                }
                 current.hangUp();
             }
             current = this;
@@ -643,6 +647,7 @@ final class Dialer {
             if (level > impairment) {
                 dialNanos = platform.nanos()
                         + silenceNanos / 4
+                        + backoff.waitNanos(platform.nanos())
                         + (paceNanos == 0 ? 0 : platform.random().nextLong(paceNanos));
             }
             impairment = level;

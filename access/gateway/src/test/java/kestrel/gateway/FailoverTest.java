@@ -60,6 +60,26 @@ class FailoverTest {
     }
 
     @Test
+    void aClientMovesEverMoreRarelyWhileTroubleFollowsItAndQuicklyAgainAfterwards() {
+        Rig.User user = rig.connect(Rig.options());
+        for (int turn = 0; turn < 100; turn++) {
+            int inUse = user.client.describe().contains("gateway-0") ? 0 : 1;
+            rig.backends[inUse].lostShards.add(0);
+            rig.backends[1 - inUse].lostShards.clear();
+            rig.run(300);
+        }
+        assertThat(user.client.reconnects()).isBetween(5L, 15L);
+
+        rig.backends[0].lostShards.clear();
+        rig.backends[1].lostShards.clear();
+        rig.run(90_000);
+        rig.backends[0].lostShards.add(0);
+        assertThat(user.client.describe()).contains("gateway-0");
+        rig.run(200);
+        assertThat(user.client.describe()).contains("gateway-1");
+    }
+
+    @Test
     void aSlowGatewayIsKeptWhileNoOtherAnswers() {
         Rig.User user = rig.connect(Rig.options());
         rig.gatewayHost(1).kill();

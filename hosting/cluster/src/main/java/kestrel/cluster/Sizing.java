@@ -19,6 +19,9 @@ public record Sizing(long rate, int coresPerHost) {
     /** What a funds partition, a gateway and a matching process each carry on a slow machine (docs/machines.md). */
     private static final long RATE_PER_PROCESS = 500_000;
 
+    /** With gateways of its own in two zones, a partition's results need reach no others (docs/partitions.md). */
+    private static final int GATEWAYS_PER_PARTITION = 2;
+
     /** The highest that a cluster has been seen to hold. */
     private static final long MAX_RATE = 5_000_000;
 
@@ -44,7 +47,7 @@ public record Sizing(long rate, int coresPerHost) {
             throw new CommandException("to keep a rate without any one zone, give hosts in at least three zones");
         }
         int withReserve = Math.ceilDiv(partitions() * zones, zones - 1);
-        plan.gateways = Math.max(plan.gateways, withReserve);
+        plan.gateways = Math.max(plan.gateways, GATEWAYS_PER_PARTITION * partitions());
         plan.matching = Math.max(plan.matching, withReserve);
         List<ProcessSpec> members = plan.members(partitions);
         int perHost = coresPerHost / CORES_PER_PROCESS;

@@ -24,7 +24,20 @@ import kestrel.protocol.Decoder;
 import kestrel.state.Invariant;
 import org.jspecify.annotations.Nullable;
 
-/** One member's part in agreeing on the log: recovering, following, standing for election or leading. */
+/**
+ * One member's part in agreeing on the log: recovering, following, standing for election or leading. This is Raft with pre-vote, but a
+ * restarted member does not trust its own disk ({@link Recovery}), and a member that stays away is marked out ({@link Membership}).
+ *
+ * <p>Invariants, which {@link #checkInvariants} checks in every turn:
+ *
+ * <ul>
+ *   <li>A member does not both lead and follow.
+ *   <li>A leader has recovered, has its log, and has voted for itself in the present term, which is the one that it won.
+ *   <li>Only a leader hands over.
+ * </ul>
+ *
+ * <p>That a term has one leader is checked on each append. The models in {@code verify/model} check the protocol as a whole.
+ */
 public final class Consensus {
     private final Group group;
     private final SyncPace syncPace;
@@ -235,6 +248,7 @@ public final class Consensus {
     }
 
     public long step(long nowNanos) {
+        checkInvariants();
         group.incarnations.step(nowNanos);
         followIncarnations();
         followOwnMove();
@@ -317,6 +331,18 @@ public final class Consensus {
         }
         ownChanges = group.incarnations.ownChanges();
         peerChanges = group.incarnations.peerChanges();
+    }
+
+    private void checkInvariants() {
+        if (leader == null) {
+            Invariant.check(successor == null, "only a leader hands over");
+            return;
+        }
+        Invariant.check(follower == null, "a member does not both lead and follow");
+        Invariant.check(recovery == null && log != null, "a leader has recovered, and has its log");
+        Invariant.check(
+                leader.term == group.term() && group.votedFor() == group.self,
+                "a leader has voted for itself in the present term");
     }
 
     private boolean restsOnOneWord() {

@@ -10,6 +10,9 @@ import kestrel.protocol.Encoder;
 /**
  * Raft's election with pre-vote, for a group of three, in which one other vote wins. Of two members without a leader,
  * only the one with the better log, or else the fitter, or else the lower index, passes the pre-vote, so votes are seldom split.
+ *
+ * <p>A member votes at most once in a term, only for a log that is at least as good as its own, and durably before its vote is counted.
+ * A pre-vote changes nothing on either side.
  */
 final class Election {
     private final Group group;

@@ -8,7 +8,17 @@ import kestrel.protocol.Decoder;
 import kestrel.protocol.Encoder;
 import kestrel.state.Invariant;
 
-/** A member's dealings with one leader over one connection: it takes entries, learns of commits, and says what is synced. */
+/**
+ * A member's dealings with one leader over one connection: it takes entries, learns of commits, and says what is synced.
+ *
+ * <p>Invariants, each checked where it could break:
+ *
+ * <ul>
+ *   <li>The leader holds all that earlier terms committed.
+ *   <li>Its entries follow on from those that it sent before.
+ *   <li>What is known to match the leader's log is still in this one. Only that much is ever reported as synced, or committed.
+ * </ul>
+ */
 final class Follower {
     final Link link;
     /** The leader's index. */
@@ -91,6 +101,7 @@ final class Follower {
         // Committed entries are not compared with the leader's, and a later term's, from a snapshot, are not this
         // leader's.
         boolean counts = recovered && log.commitTerm() <= term;
+        Invariant.check(matched <= log.log.end(), "a follower keeps what matches its leader's log");
         long durable = Math.min(matched, log.log.durable());
         log.commitTo(Math.min(matched, leaderCommit));
         matched = Math.max(matched, log.commit());

@@ -7,14 +7,27 @@ import kestrel.pipeline.spec.Setting;
 import kestrel.platform.Agent;
 import kestrel.platform.RarePath;
 import kestrel.protocol.Decoder;
+import kestrel.state.Invariant;
 import org.jspecify.annotations.Nullable;
 
-/** A leader's replication for one term: it feeds the followers, finds what has committed, and marks members out and in. */
+/**
+ * A leader's replication for one term: it feeds the followers, finds what has committed, and marks members out and in.
+ *
+ * <p>Invariants, each checked where it could break:
+ *
+ * <ul>
+ *   <li>Its log only grows.
+ *   <li>It commits only what a quorum has synced, which is two members that count, and so nothing that it lacks itself.
+ *   <li>The membership changes one step at a time: an entry with the last change commits before the next is made.
+ * </ul>
+ */
 public final class Leader {
     private static final long RENEWAL_NANOS = 2_000_000_000L;
 
     /** One write for the entries, one for the notice of their sync, and one to spare. */
     private static final int PACES_PER_APPEND = 3;
+
+    final long term;
 
     private final Group group;
     private final ReplicatedLog log;
@@ -41,6 +54,7 @@ public final class Leader {
     Leader(Group group, ReplicatedLog log, Store<?> store, long voteNanos, long nowNanos) {
         lag = new CommitLag(voteNanos);
         this.group = group;
+        term = group.term();
         this.log = log;
         feeds = group.peers.stream()
                 .map(peer -> new FollowerFeed(group, peer, log, store, nowNanos))
@@ -54,7 +68,7 @@ public final class Leader {
 
     /** What the next entry records. */
     public long epoch() {
-        return membership.epoch(group.term());
+        return membership.epoch(term);
     }
 
     /** Whether an entry must be appended for the term or the membership to take effect, or to renew the {@link PairLease}. */
@@ -141,6 +155,7 @@ public final class Leader {
 
     void advanceCommit(long nowNanos) {
         if (log.log.end() != quietEnd) {
+            Invariant.check(log.log.end() >= Math.max(quietEnd, termStart), "a leader's log only grows");
             quietEnd = log.log.end();
             quietSince = nowNanos;
             hasLoggedCommit = isEstablished();
@@ -149,6 +164,7 @@ public final class Leader {
         long first = membership.counts(feeds[0].member) ? feeds[0].synced() : 0;
         long second = membership.counts(feeds[1].member) ? feeds[1].synced() : 0;
         long onTwo = Math.max(Math.min(first, second), Math.min(own, Math.max(first, second)));
+        Invariant.check(onTwo <= log.log.end(), "a quorum has synced nothing that its leader lacks");
         // Raft's rule: earlier terms' entries commit only with one of this term.
         if (onTwo > termStart) {
             log.commitTo(onTwo);
@@ -240,6 +256,7 @@ public final class Leader {
     }
 
     private void change(Membership next) {
+        Invariant.check(log.commit() > changedAt, "the membership changes one step at a time");
         membership = next;
         changedAt = log.log.end();
     }

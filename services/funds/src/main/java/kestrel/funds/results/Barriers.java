@@ -8,6 +8,7 @@ import kestrel.protocol.Listing;
 import kestrel.protocol.Request;
 import kestrel.protocol.Stamp;
 import kestrel.protocol.client.ReportCursor;
+import kestrel.state.Invariant;
 import kestrel.state.LeaderContext;
 import org.agrona.collections.Long2LongHashMap;
 import org.jspecify.annotations.Nullable;
@@ -19,8 +20,15 @@ import org.jspecify.annotations.Nullable;
  * many requests as had been sent to it. Those counts are replicated, so they hold across a failover. With several
  * partitions, another's order may trade with ours, and the shard's watermark must have reached the batch's stamp in the order log.
  *
- * <p>No wait for an account ends while funds has only a part of the results of one of its requests, or of the
- * cascade that one began.
+ * <p>Invariants:
+ *
+ * <ul>
+ *   <li>Batches are sealed in the order of their stamps, and a barrier belongs to exactly one batch.
+ *   <li>A shard's watermark only rises, so a shard that a wait has passed need not be looked at again.
+ *   <li>With several partitions, no shard is clear before the barrier's batch has its place in the order log.
+ *   <li>No wait for an account ends while funds has only a part of the results of one of its requests, or of the cascade that one
+ *       began.
+ * </ul>
  */
 public final class Barriers {
     private final FundsState state;
@@ -33,6 +41,7 @@ public final class Barriers {
 
     private final BitSet stakesInBalances = new BitSet();
     private long openBatch;
+    private long sealedStamp = Long.MIN_VALUE;
     private @Nullable Barrier open;
 
     public Barriers(FundsState state, LeaderContext context) {
@@ -115,6 +124,8 @@ public final class Barriers {
     }
 
     public void onSeal(long stamp) {
+        Invariant.check(stamp > sealedStamp, "batches are sealed in the order of their stamps");
+        sealedStamp = stamp;
         openBatch++;
         if (open != null) {
             open.seal(stamp);
@@ -159,9 +170,15 @@ public final class Barriers {
             return waitFor(Listing.FEE_ACCOUNT);
         }
 
-        /** For a barrier that a wait for all has passed: no entry of any lane that had been told before it has a later stamp. */
+        /**
+         * An upper bound on the stamps of all results that any client had received when this barrier was made. Call it only once
+         * {@link #waitForAll} is over.
+         */
         public long toldStamp() {
-            return isAlone() ? floor : laneStamp();
+            long told = isAlone() ? floor : laneStamp();
+            Invariant.check(
+                    told != LeaderContext.NOT_ORDERED, "no shard is clear before the barrier's batch is ordered");
+            return told;
         }
 
         private long laneStamp() {

@@ -1,6 +1,5 @@
 package kestrel.runtime;
 
-import kestrel.platform.SpareThread;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.ManualIoEventLoop;
 import io.netty.util.concurrent.FastThreadLocalThread;
@@ -24,6 +23,7 @@ import kestrel.platform.Agent;
 import kestrel.platform.Network;
 import kestrel.platform.OffloadThread;
 import kestrel.platform.Platform;
+import kestrel.platform.SpareThread;
 import kestrel.platform.Worker;
 import org.jspecify.annotations.Nullable;
 

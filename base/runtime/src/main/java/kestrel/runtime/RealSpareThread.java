@@ -3,6 +3,7 @@ package kestrel.runtime;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import kestrel.platform.SpareThread;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Sleeps until it is offered work, and polls for more while that keeps coming. If it loses its core in the middle of some, its owner has to
@@ -19,8 +20,7 @@ public final class RealSpareThread implements SpareThread, AutoCloseable {
     private static final long LONGEST_REST_NANOS = 1_000_000_000;
 
     private final Thread thread;
-    private final BooleanSupplier nothing = () -> false;
-    private volatile BooleanSupplier work = nothing;
+    private volatile @Nullable BooleanSupplier work;
     private volatile boolean asleep;
     private volatile boolean closed;
 
@@ -50,7 +50,7 @@ public final class RealSpareThread implements SpareThread, AutoCloseable {
         while (!closed) {
             long stallNanos = help();
             // The work would keep a machine that has been replaced in memory.
-            work = nothing;
+            work = null;
             if (stallNanos > 0) {
                 LockSupport.parkNanos(this, Math.min(stallNanos * REST_PER_STALL, LONGEST_REST_NANOS));
             } else {
@@ -65,7 +65,8 @@ public final class RealSpareThread implements SpareThread, AutoCloseable {
         long nowNanos = System.nanoTime();
         for (long workedAt = nowNanos; nowNanos - workedAt < LINGER_NANOS; ) {
             long beganAt = nowNanos;
-            boolean worked = work.getAsBoolean();
+            BooleanSupplier offered = work;
+            boolean worked = offered != null && offered.getAsBoolean();
             nowNanos = System.nanoTime();
             if (!worked) {
                 Thread.onSpinWait();

@@ -1,6 +1,5 @@
 package kestrel.simworld;
 
-import kestrel.platform.SpareThread;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
@@ -17,6 +16,7 @@ import kestrel.platform.OffloadThread;
 import kestrel.platform.Pacer;
 import kestrel.platform.Platform;
 import kestrel.platform.RarePath;
+import kestrel.platform.SpareThread;
 import kestrel.platform.Tls;
 import kestrel.platform.Worker;
 

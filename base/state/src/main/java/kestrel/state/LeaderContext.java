@@ -1,8 +1,8 @@
 package kestrel.state;
 
-import java.util.function.BooleanSupplier;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.BooleanSupplier;
 import kestrel.protocol.Encoder;
 import kestrel.protocol.Reason;
 import kestrel.protocol.client.ReportCursor;

@@ -1,8 +1,8 @@
 package kestrel.state;
 
-import static org.agrona.UnsafeApi.setMemory;
 import static org.agrona.UnsafeApi.getLong;
 import static org.agrona.UnsafeApi.putLong;
+import static org.agrona.UnsafeApi.setMemory;
 
 import java.lang.ref.Reference;
 import kestrel.protocol.Decoder;

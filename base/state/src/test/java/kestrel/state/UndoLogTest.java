@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.stream.IntStream;
 import kestrel.protocol.Rulebook;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
@@ -18,16 +19,24 @@ class UndoLogTest {
     /** Each entry is a seed, from which it draws its changes. */
     private static final class Machine {
         final Memory memory = new Memory();
-        final List<RecordTable> tables = List.of(memory.newTable(1), memory.newTable(6), memory.newTable(64));
+        final List<RecordTable> tables =
+                IntStream.of(1, 4, 6, 8, 10, 11, 64).mapToObj(memory::newTable).toList();
         final List<LongArray> arrays = List.of(memory.newArray(), memory.newArray(3), memory.newArray(200));
         final RecordTable derived = memory.newDerivedTable(1);
         final List<Long> outside = new ArrayList<>();
+        final OpenRows busy = memory.keepOpen(arrays.get(1));
+        final LongArray keySums = memory.newArray();
+
+        Machine() {
+            tables.forEach(table -> table.onUndo((slot, sign) -> count(table, slot, sign)));
+        }
 
         void apply(long seed) {
             SplittableRandom random = new SplittableRandom(seed);
             for (int left = random.nextInt(1 << random.nextInt(12)); left > 0; left--) {
                 change(tables.get(random.nextInt(tables.size())), random);
                 change(derived, random);
+                LongArray.setField(busy.edit(random.nextInt(5)), random.nextInt(3), random.nextInt());
                 LongArray array = arrays.get(random.nextInt(arrays.size()));
                 int row = random.nextInt(1 << random.nextInt(12));
                 array.add(row, random.nextInt(array.width), random.nextInt());
@@ -37,11 +46,23 @@ class UndoLogTest {
             outside.add(seed);
         }
 
-        private static void change(RecordTable table, SplittableRandom random) {
+        private void count(RecordTable table, int slot, int sign) {
+            if (tables.contains(table)) {
+                keySums.addUnrecorded(table.width, sign * table.keyA(slot));
+            }
+        }
+
+        private void change(RecordTable table, SplittableRandom random) {
+            int size = table.size();
             int slot = table.findOrInsert(random.nextInt(KEYS), 0);
+            count(table, slot, table.size() - size);
             int field = random.nextInt(table.width - 3);
-            switch (random.nextInt(4)) {
-                case 0 -> table.remove(slot);
+            switch (random.nextInt(5)) {
+                case 0 -> {
+                    count(table, slot, -1);
+                    table.remove(slot);
+                }
+                case 3 -> RecordTable.setField(table.editFields(slot, field / 2, field), field, random.nextInt());
                 case 1 -> table.set(slot, field, random.nextInt());
                 case 2 -> RecordTable.setField(table.edit(slot), field, random.nextInt());
                 default -> table.add(slot, field, 1);

@@ -1,16 +1,16 @@
 package kestrel.cli.machines;
 
-import kestrel.platform.SpareThread;
-import kestrel.runtime.RealSpareThread;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import java.util.zip.CRC32C;
 import kestrel.funds.FundsMachine;
 import kestrel.matching.MatchingMachine;
+import kestrel.platform.SpareThread;
 import kestrel.protocol.Decoder;
 import kestrel.protocol.Encoder;
 import kestrel.protocol.Venue;
+import kestrel.runtime.RealSpareThread;
 import kestrel.settlement.SettlementMachine;
 import kestrel.state.FeedbackReducer;
 import kestrel.state.Invariant;
@@ -69,7 +69,10 @@ final class Chain {
         isInSnapshot = conditions.isInSnapshot();
         int shardCount = venue.listing().shards();
         pilot = new Leader(venue, conditions.uncommitted(), SpareThread.NONE);
-        leader = new Leader(venue, conditions.uncommitted(), conditions.hasSpareThread() ? new RealSpareThread("spare") : SpareThread.NONE);
+        leader = new Leader(
+                venue,
+                conditions.uncommitted(),
+                conditions.hasSpareThread() ? new RealSpareThread("spare") : SpareThread.NONE);
         shards = Stream.generate(() -> new MatchingMachine(new Memory()))
                 .limit(shardCount)
                 .toList();

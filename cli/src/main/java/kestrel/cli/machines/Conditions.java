@@ -16,8 +16,8 @@ import kestrel.protocol.funds.RequestRun;
 record Conditions(String api, int rate, int run, int uncommitted, boolean isInSnapshot, boolean hasSpareThread) {
     static Conditions parse(String text) {
         List<String> parts = List.of(text.split(":", -1));
-        Map<String, Integer> values =
-                new HashMap<>(Map.of("rate", 300_000, "run", RequestRun.MAX_REQUESTS, "uncommitted", 4, "snapshot", 0, "spare", 0));
+        Map<String, Integer> values = new HashMap<>(
+                Map.of("rate", 300_000, "run", RequestRun.MAX_REQUESTS, "uncommitted", 4, "snapshot", 0, "spare", 0));
         for (String part : parts.subList(1, parts.size())) {
             String[] sides = part.split("=", -1);
             if (sides.length != 2 || values.replace(sides[0], Integer.parseInt(sides[1])) == null) {

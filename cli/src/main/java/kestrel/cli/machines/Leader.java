@@ -1,11 +1,11 @@
 package kestrel.cli.machines;
 
-import kestrel.platform.SpareThread;
-import java.util.function.BooleanSupplier;
 import java.util.ArrayDeque;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import kestrel.funds.FundsMachine;
+import kestrel.platform.SpareThread;
 import kestrel.protocol.Decoder;
 import kestrel.protocol.Encoder;
 import kestrel.protocol.Reason;

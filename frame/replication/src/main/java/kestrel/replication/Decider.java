@@ -1,12 +1,12 @@
 package kestrel.replication;
 
-import kestrel.platform.SpareThread;
-import java.util.function.BooleanSupplier;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import kestrel.log.Cursor;
+import kestrel.platform.SpareThread;
 import kestrel.protocol.Decoder;
 import kestrel.protocol.Encoder;
 import kestrel.protocol.Reason;

@@ -1,7 +1,5 @@
 package kestrel.funds;
 
-import kestrel.funds.changes.Slices;
-import kestrel.state.SideTasks;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.BooleanSupplier;
@@ -42,7 +40,6 @@ import kestrel.protocol.Listing;
 import kestrel.protocol.Pair;
 import kestrel.protocol.Reason;
 import kestrel.protocol.Rulebook;
-import kestrel.protocol.SliceWriter;
 import kestrel.protocol.Venue;
 import kestrel.protocol.funds.AccountCall;
 import kestrel.protocol.funds.Call;
@@ -61,7 +58,6 @@ final class FundsLeader implements Leadership {
     private final FundsState state;
     private final LeaderContext context;
     private final Capacity capacity;
-    private final Slices slices;
     private final Recorder recorder;
     private final Outbox outbox;
     private final Barriers barriers;
@@ -97,9 +93,7 @@ final class FundsLeader implements Leadership {
         throttles = new Throttles(waiters, context);
         finder = new OrderFinder(state, waiters);
         barriers = new Barriers(state, context);
-        SideTasks tasks = new SideTasks(context::offerToSpareThread);
-        slices = new Slices(context, tasks);
-        recorder = new Recorder(state, context.body(), slices, finder);
+        recorder = new Recorder(state, context, finder);
         Rulebook earlierRules = state.rules.active();
         beginRulesIfDue();
         removals = new Removals(state, context, recorder, finder, waiters);
@@ -122,7 +116,7 @@ final class FundsLeader implements Leadership {
                 new Sweeps(state, context, waiters));
         RequestQueues queues = new RequestQueues(admission, barriers, waiters, limits.waitingRequests());
         keyOrders = new KeyOrders(state, recorder, outbox, removals, waiters);
-        sessions = new SessionRequests(state, recorder, tasks, slices, outbox, admission, queues, keyOrders, capacity, waiters);
+        sessions = new SessionRequests(state, recorder, outbox, admission, queues, keyOrders, capacity, waiters);
 
         DepositRoom room = new DepositRoom(state, context, recorder, waiters);
         prompts = new Prompts(state, context, recorder);
@@ -331,7 +325,7 @@ final class FundsLeader implements Leadership {
         if (state.isDividing() && state.listing().partitions() > partitionsBefore) {
             // The frame ends this leadership with the batch, so nothing that waits here outlasts the split.
             for (int lane = 0; lane < state.listing().lanes(); lane++) {
-                slices.of(lane).fork(state.listing().partitions() - 1);
+                recorder.slices.of(lane).fork(state.listing().partitions() - 1);
             }
         }
         if (wasPaused && !state.isPaused()) {
@@ -369,7 +363,7 @@ final class FundsLeader implements Leadership {
             more = true;
         }
         outbox.flush();
-        slices.finish();
+        recorder.slices.finish();
         return more;
     }
 
@@ -388,7 +382,7 @@ final class FundsLeader implements Leadership {
     public void seal(long stamp) {
         sessions.flush();
         outbox.flush();
-        slices.finish();
+        recorder.slices.finish();
         recorder.onSeal();
         barriers.onSeal(stamp);
     }

@@ -8,6 +8,10 @@ import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import kestrel.protocol.Action;
 import kestrel.protocol.Allowance;
 import kestrel.protocol.Key;
@@ -26,14 +30,16 @@ import kestrel.protocol.operate.SetPairState;
 import kestrel.state.BookHolder;
 import kestrel.state.BookUse;
 import kestrel.state.Heaps;
+import kestrel.state.Lookahead;
 import org.junit.jupiter.api.Test;
 
-/** Holds the straight path to the general one, byte for byte. A leader in doubt of the time takes only the general one. */
+/** Holds the fast path to the general one, byte for byte. A leader in doubt of the time takes only the general one. */
 class FastPathTest {
     private static final int ACCOUNTS = 6;
     private static final int PAIRS = 3;
 
     private final Set<String> answersSeen = new TreeSet<>();
+    private int tasksRun;
 
     @Test
     void bothPathsWriteTheSameBatchesAndAnswers() {
@@ -47,6 +53,29 @@ class FastPathTest {
                 .contains("account_frozen", "pair_halted", "pair_post_only", "unknown_account", "unknown_pair");
     }
 
+    @Test
+    void longRunsGiveTheSameBytesWhicheverThreadDecodesAndEncodesThem() {
+        for (long seed = 0; seed < 8; seed++) {
+            long alone = new Play(seed, 1).runLong(_ -> {});
+            Random timing = new Random(seed);
+            Consumer<BooleanSupplier> fitful = work -> {
+                for (int left = timing.nextInt(4); left > 0; left--) {
+                    tasksRun += work.getAsBoolean() ? 1 : 0;
+                }
+            };
+            assertThat(new Play(seed, 0).runLong(fitful)).as("seed %d", seed).isEqualTo(alone);
+            try (ExecutorService thread = Executors.newSingleThreadExecutor()) {
+                assertThat(new Play(seed, 0)
+                                .runLong(work -> thread.execute(() -> {
+                                    var _ = work.getAsBoolean();
+                                })))
+                        .as("seed %d, on a real thread", seed)
+                        .isEqualTo(alone);
+            }
+        }
+        assertThat(tasksRun).isGreaterThan(100);
+    }
+
     private final class Play {
         private final Random random;
         private final FakeVenue venue;
@@ -54,6 +83,7 @@ class FastPathTest {
         private final List<FakeClient> clients = new ArrayList<>();
         private final List<Request> orders = new ArrayList<>();
         private long lastId;
+        private int longestRun = 20;
 
         Play(long seed, long doubtMicros) {
             random = new Random(seed);
@@ -89,7 +119,18 @@ class FastPathTest {
         }
 
         long run() {
-            for (int step = 0; step < 150; step++) {
+            return run(150);
+        }
+
+        /** Runs span several groups, and mass cancels add removals to them. */
+        long runLong(Consumer<BooleanSupplier> spareThread) {
+            group.spareThread = spareThread;
+            longestRun = 600;
+            return run(25);
+        }
+
+        private long run(int steps) {
+            for (int step = 0; step < steps; step++) {
                 sendRun(clients.get(random.nextInt(clients.size())));
                 if (random.nextInt(4) == 0) {
                     disturb();
@@ -112,7 +153,7 @@ class FastPathTest {
             List<Request> run = new ArrayList<>(client.sent
                     .tailMap(client.nextNumber - random.nextInt(8) / 7)
                     .values());
-            for (int left = random.nextInt(20); left > 0; left--) {
+            for (int left = random.nextInt(longestRun); left > 0; left--) {
                 Request request = next();
                 request.number = client.nextNumber++;
                 client.sent.put(request.number, request);
@@ -144,6 +185,9 @@ class FastPathTest {
                     TimeInForce tif = TimeInForce.values()[Math.max(0, random.nextInt(10) - 6)];
                     orders.add(request.limit(account, ++lastId, pair, side, tif, price, lots));
                 }
+            }
+            if (longestRun > Lookahead.GROUP && rarely()) {
+                request.massCancel(account, ++lastId, pair);
             }
             if (rarely()) {
                 request.account = earlier.account;

@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.List;
 import kestrel.funds.changes.Recorder;
 import kestrel.funds.orders.OrderFinder;
+import kestrel.funds.sessions.Acceptances;
 import kestrel.funds.sessions.Sessions;
 import kestrel.protocol.Key;
 import kestrel.protocol.PairState;
@@ -116,6 +117,9 @@ class RevocationTest extends Story {
         order.number = 1;
         order.locked = 1;
         careless.accept(order, state.orderChanges.subjectOf(order));
+        Acceptances accepted = new Acceptances();
+        accepted.add(order);
+        careless.remember(accepted);
         careless.transfer(batch, new Transfer().set(ANN, USD, -1));
         careless.answerMassCancel(Sessions.slotOf(desk.shortSession), 2, 0);
         venue.run();
@@ -140,6 +144,9 @@ class RevocationTest extends Story {
         order.locked = 1;
 
         careless.accept(order, state.orderChanges.subjectOf(order));
+        Acceptances accepted = new Acceptances();
+        accepted.add(order);
+        careless.remember(accepted);
         venue.run();
 
         assertThat(violations)

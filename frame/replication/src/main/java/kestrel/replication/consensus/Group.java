@@ -1,6 +1,5 @@
 package kestrel.replication.consensus;
 
-import kestrel.platform.SpareThread;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -15,6 +14,7 @@ import kestrel.pipeline.spec.ServiceNames;
 import kestrel.pipeline.spec.Setting;
 import kestrel.platform.OffloadThread;
 import kestrel.platform.RarePath;
+import kestrel.platform.SpareThread;
 import kestrel.protocol.Decoder;
 import kestrel.protocol.Encoder;
 import kestrel.protocol.Rulebook;

@@ -1,6 +1,5 @@
 package kestrel.cluster.injection;
 
-import kestrel.platform.SpareThread;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BooleanSupplier;
@@ -15,6 +14,7 @@ import kestrel.platform.Disk;
 import kestrel.platform.Network;
 import kestrel.platform.OffloadThread;
 import kestrel.platform.Platform;
+import kestrel.platform.SpareThread;
 import kestrel.platform.Tls;
 import kestrel.platform.Worker;
 

@@ -1,7 +1,5 @@
 package kestrel.funds.changes;
 
-import kestrel.funds.sessions.Acceptances;
-import java.util.Arrays;
 import java.util.Objects;
 import kestrel.funds.FundsState;
 import kestrel.funds.Limits;
@@ -9,6 +7,7 @@ import kestrel.funds.legacy.ReceiptTableRecorder;
 import kestrel.funds.orders.OrderFinder;
 import kestrel.funds.retries.Receipt;
 import kestrel.funds.retries.Receipts;
+import kestrel.funds.sessions.Acceptances;
 import kestrel.funds.sessions.Sessions;
 import kestrel.protocol.Action;
 import kestrel.protocol.Decoder;
@@ -23,7 +22,6 @@ import kestrel.protocol.Quotes;
 import kestrel.protocol.Reason;
 import kestrel.protocol.Request;
 import kestrel.protocol.Side;
-import kestrel.protocol.SliceWriter;
 import kestrel.protocol.Transfer;
 import kestrel.protocol.ValueLimit;
 import kestrel.protocol.Venue;
@@ -41,11 +39,11 @@ public final class Recorder {
     private static final int NO_RUN = -1;
 
     public final ReceiptTableRecorder earlierReceipts;
+    public final Slices slices;
 
     private final FundsState state;
     private final OrderFinder finder;
     private final Encoder body;
-    private final Slices slices;
     private long resultStamp;
     private int lastOrigin;
     /** For a shard that has no pair yet. Any secret will do, so it is worked out once. */
@@ -62,11 +60,11 @@ public final class Recorder {
     private long runNextNumber;
     private Reason runReason = Reason.OVERLOADED;
 
-    public Recorder(FundsState state, Encoder body, Slices slices, OrderFinder finder) {
+    public Recorder(FundsState state, LeaderContext context, OrderFinder finder) {
         this.finder = finder;
         this.state = state;
-        this.slices = slices;
-        this.body = body;
+        slices = new Slices(context);
+        body = context.body();
         earlierReceipts = new ReceiptTableRecorder(state.receipts, body);
     }
 
@@ -651,5 +649,4 @@ public final class Recorder {
         body.rewind(runCountAt);
         runEnd = body.varint(++runCount).size();
     }
-
 }

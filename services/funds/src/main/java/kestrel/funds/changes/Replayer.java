@@ -1,7 +1,5 @@
 package kestrel.funds.changes;
 
-import kestrel.funds.sessions.Acceptances;
-import kestrel.protocol.Action;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -10,7 +8,9 @@ import kestrel.funds.FundsState;
 import kestrel.funds.Prefetch;
 import kestrel.funds.legacy.EarlierResendNotes.Sending;
 import kestrel.funds.retries.ResendCutoffs;
+import kestrel.funds.sessions.Acceptances;
 import kestrel.funds.sessions.Sessions;
+import kestrel.protocol.Action;
 import kestrel.protocol.Decoder;
 import kestrel.protocol.Label;
 import kestrel.protocol.LadderChange;
@@ -348,7 +348,8 @@ public final class Replayer {
             case BALANCE_CHARGED -> state.balanceShares.chargeBalance(number(), number(), count());
             case ORDER_CHARGED -> state.orderChanges.charge(count(), number());
             case RULES_BEGUN -> state.beginRules(Rulebook.named(number()));
-            case ACCEPTED, CONFIGURED,
+            case ACCEPTED,
+                    CONFIGURED,
                     OPERATED,
                     CHUNK_STARTED,
                     LADDER_CHANGED,

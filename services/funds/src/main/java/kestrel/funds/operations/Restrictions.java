@@ -79,7 +79,10 @@ public final class Restrictions {
             return Reason.NOT_READY;
         }
         Reason fault = againstTerms(request, pair);
-        return fault == null && pair.state() == PairState.OPEN && !mayWait(request) && phases.isSurelyPaused(pair.id(), nowMicros, version)
+        return fault == null
+                        && pair.state() == PairState.OPEN
+                        && !mayWait(request)
+                        && phases.isSurelyPaused(pair.id(), nowMicros, version)
                 ? Reason.PAIR_AUCTION
                 : fault;
     }

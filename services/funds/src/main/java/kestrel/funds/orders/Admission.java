@@ -1,6 +1,5 @@
 package kestrel.funds.orders;
 
-import kestrel.funds.sessions.Acceptances;
 import static kestrel.state.RecordTable.NONE;
 
 import java.util.Arrays;
@@ -11,6 +10,7 @@ import kestrel.funds.changes.Recorder;
 import kestrel.funds.quotes.QuoteAdmission;
 import kestrel.funds.quotes.QuoteState;
 import kestrel.funds.retries.RepeatCheck;
+import kestrel.funds.sessions.Acceptances;
 import kestrel.funds.sessions.Attachment;
 import kestrel.funds.sessions.Sessions;
 import kestrel.funds.shares.Capacity;

@@ -1,23 +1,17 @@
 package kestrel.funds.orders;
 
-import kestrel.funds.operations.Restrictions;
 import static kestrel.state.RecordTable.NONE;
 
 import kestrel.funds.FundsState;
+import kestrel.funds.operations.Restrictions;
 import kestrel.funds.retries.RepeatCheck;
 import kestrel.funds.sessions.Attachment;
 import kestrel.funds.shares.Capacity;
 import kestrel.funds.shares.ShareRule;
 import kestrel.funds.shares.Sweeps;
 import kestrel.protocol.Action;
-import kestrel.protocol.Key;
-import kestrel.protocol.Listing;
 import kestrel.protocol.Pair;
 import kestrel.protocol.Request;
-import kestrel.protocol.Side;
-import kestrel.protocol.TermsCheck;
-import kestrel.protocol.TimeInForce;
-import kestrel.protocol.funds.Envelope;
 import kestrel.state.LeaderContext;
 
 /**
@@ -138,5 +132,4 @@ public final class FastPath {
                 && admission.fundAmendment(replace, pair, target)
                 && (target == NONE || sweeps.reach(replace) == 0);
     }
-
 }

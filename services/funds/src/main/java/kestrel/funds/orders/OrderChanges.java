@@ -72,7 +72,8 @@ public final class OrderChanges {
     public int addOrder(Request request, int balance, long locked, long ticket) {
         long row = balances.edit(balance);
         balances.lock(balance, row, locked);
-        int stake = stakes.addOrder(request.account, row, state.pair(request.pair).shard());
+        int stake =
+                stakes.addOrder(request.account, row, state.pair(request.pair).shard());
         int order = orders.add(request, balance, stake, ticket, keyNumberOf(request));
         if (request.isStop() || request.isOco()) {
             state.conditions.add(order, request.conditions());

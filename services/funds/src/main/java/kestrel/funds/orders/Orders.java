@@ -271,7 +271,11 @@ public final class Orders {
     /** Whether other tables may hold something of it: it has a note or conditions, has traded, has had a replace, or is a ladder. */
     public boolean hasExtras(int slot) {
         long ofLadder = clientOrderId(slot) & Long.MIN_VALUE;
-        return ((orders.get(slot, KIND) & (TRACKED | EXPIRES | CAME_AS_STOP)) | filledLots(slot) | orders.get(slot, ASKED_TOTAL) | ofLadder) != 0;
+        return ((orders.get(slot, KIND) & (TRACKED | EXPIRES | CAME_AS_STOP))
+                        | filledLots(slot)
+                        | orders.get(slot, ASKED_TOTAL)
+                        | ofLadder)
+                != 0;
     }
 
     public void startReplace(int slot, Request replace) {

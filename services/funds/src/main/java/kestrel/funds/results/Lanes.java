@@ -1,6 +1,5 @@
 package kestrel.funds.results;
 
-import kestrel.state.OpenRows;
 import static kestrel.state.LongArray.field;
 import static kestrel.state.LongArray.setField;
 
@@ -8,6 +7,7 @@ import kestrel.protocol.Rulebook;
 import kestrel.state.Invariant;
 import kestrel.state.LongArray;
 import kestrel.state.Memory;
+import kestrel.state.OpenRows;
 import kestrel.state.Rules;
 
 /**

@@ -1,8 +1,8 @@
 package kestrel.funds.sessions;
 
-import java.util.Collections;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.function.Consumer;
 import kestrel.funds.FundsState;
@@ -52,9 +52,9 @@ final class RequestPipeline {
     private int startedRuns;
     private boolean isDrained = true;
 
-    RequestPipeline(FundsState state, SideTasks tasks, Slices slices, Consumer<RequestGroup> decider) {
+    RequestPipeline(FundsState state, Slices slices, Consumer<RequestGroup> decider) {
         screening = new Screening(state);
-        this.tasks = tasks;
+        tasks = slices.tasks;
         this.slices = slices;
         this.decider = decider;
         Arrays.setAll(groups, _ -> new RequestGroup(new Prefetch(state), slices.new Deferred()));

@@ -1,15 +1,11 @@
 package kestrel.funds.sessions;
 
-import kestrel.funds.changes.Slices;
-import kestrel.state.SideTasks;
 import static kestrel.state.RecordTable.NONE;
 
 import java.util.ArrayList;
-import java.util.stream.Stream;
 import kestrel.funds.Caller;
 import kestrel.funds.FundsState;
 import kestrel.funds.Outbox;
-import kestrel.funds.Prefetch;
 import kestrel.funds.Waiters;
 import kestrel.funds.changes.Recorder;
 import kestrel.funds.orders.Admission;
@@ -27,7 +23,6 @@ import kestrel.protocol.funds.Envelope;
 import kestrel.protocol.funds.Reply;
 import kestrel.protocol.funds.Reply.Attached.Status;
 import kestrel.protocol.funds.RequestRun;
-import kestrel.state.Lookahead;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
@@ -53,8 +48,6 @@ public final class SessionRequests {
     public SessionRequests(
             FundsState state,
             Recorder recorder,
-            SideTasks tasks,
-            Slices slices,
             Outbox outbox,
             Admission admission,
             RequestQueues queues,
@@ -70,7 +63,7 @@ public final class SessionRequests {
         fastPath = admission.fastPath;
         this.queues = queues;
         this.capacity = capacity;
-        pipeline = new RequestPipeline(state, tasks, slices, this::decide);
+        pipeline = new RequestPipeline(state, recorder.slices, this::decide);
         answerRoom = new AnswerRoom(sessions, recorder, capacity, waiters, this::sendBack);
     }
 

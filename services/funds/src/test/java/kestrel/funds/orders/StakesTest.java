@@ -71,13 +71,20 @@ class StakesTest {
         if (!isOrder) {
             stakes.addReplace(balance, shard);
         }
-        held.add(new Held(account, balance, shard, isOrder, isOrder ? stakes.addOrder(account, balance, shard) : 0));
+        stakes.countInGroup(account, isOrder ? 1 : 0);
+        held.add(new Held(
+                account,
+                balance,
+                shard,
+                isOrder,
+                isOrder ? stakes.addOrder(account, balances.edit(balance), shard) : 0));
     }
 
     private void drop(int index) {
         Held stake = held.remove(index);
         if (stake.isOrder()) {
-            stakes.dropOrder(stake.account(), stake.balance(), stake.slot());
+            stakes.dropOrder(balances.edit(stake.balance()), stake.slot());
+            stakes.countInGroup(stake.account(), -1);
         } else {
             stakes.dropReplace(stake.balance(), stake.shard());
         }

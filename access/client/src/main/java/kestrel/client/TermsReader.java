@@ -24,6 +24,8 @@ public final class TermsReader {
         PRICE(Reason.BAD_PRICE, Reason.OFF_TICK),
         STOP_PRICE(Reason.BAD_PRICE, Reason.OFF_TICK),
         STOP_LIMIT_PRICE(Reason.BAD_PRICE, Reason.OFF_TICK),
+        TRAIL(Reason.BAD_PRICE, Reason.OFF_TICK),
+        TRAIL_BPS(Reason.BAD_PRICE, Reason.BAD_PRICE),
         QUANTITY(Reason.BAD_QUANTITY, Reason.OFF_LOT),
         MAX_SPEND(Reason.BAD_AMOUNT, Reason.BAD_AMOUNT),
         /** Of a protect, in place of its quantity. */
@@ -74,8 +76,11 @@ public final class TermsReader {
         if (request.action == Action.PROTECT) {
             return readProtect(request, stated, markets, pair);
         }
-        boolean movesStop = request.action == Action.REPLACE && stated.has(Part.STOP_PRICE);
-        if (request.isStop() || request.isOco() || movesStop) {
+        boolean trails = stated.has(Part.TRAIL) || stated.has(Part.TRAIL_BPS);
+        boolean movesStop = request.action == Action.REPLACE && (trails || stated.has(Part.STOP_PRICE));
+        if (trails) {
+            readTrail(request, stated, markets, pair);
+        } else if (request.isStop() || request.isOco() || movesStop) {
             request.withStop(count(stated, Part.STOP_PRICE, pair == null ? null : markets.tickSize(pair.id())));
         } else if (stated.has(Part.STOP_PRICE) && pair != null) {
             fault = Reason.BAD_PRICE;
@@ -130,6 +135,21 @@ public final class TermsReader {
         return answer.event == Event.REJECTED && answer.reason != Reason.REPEATED && answer.reason != Reason.TOO_OLD;
     }
 
+    /** With no pair it has a trail of -1, as {@link UnlistedPair#disguise} gives it. */
+    private void readTrail(Request request, Stated stated, Markets markets, @Nullable Pair pair) {
+        boolean mayTrail = request.action == Action.REPLACE || request.type() == OrderType.STOP_MARKET;
+        if (pair != null && (!mayTrail || stated.has(Part.STOP_PRICE))) {
+            fault = Reason.BAD_PRICE;
+        }
+        request.with(OrderField.STOP_PRICE, 0);
+        if (pair == null || stated.has(Part.TRAIL)) {
+            request.withTrail(pair == null ? 0 : count(stated, Part.TRAIL, markets.tickSize(pair.id())));
+        }
+        if (pair != null && stated.has(Part.TRAIL_BPS)) {
+            request.withTrailBps(count(stated, Part.TRAIL_BPS, Step.ONE));
+        }
+    }
+
     private @Nullable Reason readProtect(Request protect, Stated stated, Markets markets, @Nullable Pair pair) {
         Part part = stated.has(Part.VALUE) ? Part.VALUE : Part.QUANTITY;
         protect.with(OrderField.BY_VALUE, part == Part.VALUE ? 1 : 0);
@@ -161,7 +181,9 @@ public final class TermsReader {
             return Words.of(Objects.requireNonNull(faultyPart)) + " must be a positive multiple of "
                     + faultyStep.size().toPlainString();
         }
-        if (request.isOco()) {
+        if (request.trails() && reason == Reason.BAD_PRICE) {
+            return "only a stop_market trails, with no price or stop_price, and either a trail or a trail_bps below 10000";
+        } else if (request.isOco()) {
             return switch (reason) {
                 case BAD_PRICE -> "an oco sell has a stop_price below its price, and a buy one above";
                 case BAD_TIF -> "an oco is gtc";

@@ -122,6 +122,7 @@ function accountTables(account, balances, orders) {
 }
 
 function stopOf(order) {
+  if (order.trail || order.trail_bps) return `trails by ${order.trail ?? order.trail_bps + ' bps'}`;
   if (!order.stop_price) return '';
   const then = order.type === 'oco' ? `, then ${order.stop_limit_price ?? 'market'}` : '';
   return order.stop_price + then;

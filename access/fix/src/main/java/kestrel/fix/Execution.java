@@ -351,6 +351,10 @@ final class Execution {
         }
         if (order.stopPrice() != 0) {
             wire.put(FIX44Tags.StopPx, order.stopPrice(), tick);
+        } else if (order.conditions().trail() != 0) {
+            wire.put(FIX44Tags.PegOffsetValue, order.conditions().trail(), tick).put(FIX44Tags.PegOffsetType, '0');
+        } else if (order.conditions().trailBps() != 0) {
+            wire.put(FIX44Tags.PegOffsetValue, order.conditions().trailBps()).put(FIX44Tags.PegOffsetType, '1');
         }
         boolean ended = status == OrdStatusValues.Canceled
                 || status == OrdStatusValues.Expired

@@ -27,7 +27,11 @@ final class Terms {
     private record Amounts(Fields message) implements TermsReader.Stated {
         @Override
         public boolean has(TermsReader.Part part) {
-            return message.has(tagOf(part));
+            return switch (part) {
+                case TRAIL, TRAIL_BPS ->
+                    message.has(tagOf(part)) && trailsInBps(message) == (part == TermsReader.Part.TRAIL_BPS);
+                default -> message.has(tagOf(part));
+            };
         }
 
         @Override
@@ -39,6 +43,7 @@ final class Terms {
             return switch (part) {
                 case PRICE -> FIX44Tags.Price;
                 case STOP_PRICE -> FIX44Tags.StopPx;
+                case TRAIL, TRAIL_BPS -> FIX44Tags.PegOffsetValue;
                 case STOP_LIMIT_PRICE -> Kestrel.STOP_LIMIT_PRICE;
                 case QUANTITY -> FIX44Tags.OrderQty;
                 case VALUE -> Kestrel.PROTECTION_VALUE;
@@ -130,7 +135,12 @@ final class Terms {
         boolean isOco = message.has(Kestrel.OCO) && message.choice(Kestrel.OCO, "YN") == 'Y';
         char code = message.choice(FIX44Tags.OrdType, isOco ? "2" : codes);
         OrderType type = isOco ? OrderType.OCO : OrderType.of(code == '1' || code == '3', code >= '3');
-        requireOnlyIf(isOco || type.isStop(), message, FIX44Tags.StopPx);
+        boolean trails = type == OrderType.STOP_MARKET && message.has(FIX44Tags.PegOffsetValue);
+        requireOnlyIf(isOco || (type.isStop() && !trails), message, FIX44Tags.StopPx);
+        if (!trails) {
+            requireOnlyIf(false, message, FIX44Tags.PegOffsetValue);
+            requireOnlyIf(false, message, FIX44Tags.PegOffsetType);
+        }
         if (!isOco) {
             requireOnlyIf(false, message, Kestrel.STOP_LIMIT_PRICE);
         }
@@ -144,7 +154,13 @@ final class Terms {
     }
 
     private static boolean asksForPostOnly(Fields message) {
-        return message.has(FIX44Tags.ExecInst) && message.choice(FIX44Tags.ExecInst, "6") == '6';
+        // The standard's "trailing stop peg" adds nothing to the offset.
+        String allowed = message.has(FIX44Tags.PegOffsetValue) ? "a" : "6";
+        return message.has(FIX44Tags.ExecInst) && message.choice(FIX44Tags.ExecInst, allowed) == '6';
+    }
+
+    private static boolean trailsInBps(Fields message) {
+        return message.has(FIX44Tags.PegOffsetType) && message.choice(FIX44Tags.PegOffsetType, "01") == '1';
     }
 
     private static TimeInForce timeInForce(char time, boolean postOnly) {

@@ -24,6 +24,8 @@ enum Field {
     PRICE,
     STOP_PRICE,
     STOP_LIMIT_PRICE,
+    TRAIL,
+    TRAIL_BPS,
     QUANTITY,
     MAX_SPEND,
     TARGET_CLIENT_ORDER_ID,

@@ -138,7 +138,7 @@ final class Fields implements TermsReader.Stated {
 
     @Override
     public Amount amount(TermsReader.Part part) {
-        return amountOf(text(fieldOf(part)));
+        return amountOf(part == TermsReader.Part.TRAIL_BPS ? raw(Field.TRAIL_BPS) : text(fieldOf(part)));
     }
 
     /** Of {@code bids} or {@code asks}: a price and a quantity, by turns. */
@@ -282,6 +282,8 @@ final class Fields implements TermsReader.Stated {
         return switch (part) {
             case PRICE -> Field.PRICE;
             case STOP_PRICE -> Field.STOP_PRICE;
+            case TRAIL -> Field.TRAIL;
+            case TRAIL_BPS -> Field.TRAIL_BPS;
             case STOP_LIMIT_PRICE -> Field.STOP_LIMIT_PRICE;
             case QUANTITY -> Field.QUANTITY;
             case VALUE -> Field.VALUE;

@@ -32,6 +32,8 @@ import static kestrel.web.Field.TIF;
 import static kestrel.web.Field.TIMEOUT_MS;
 import static kestrel.web.Field.TIMER;
 import static kestrel.web.Field.TO;
+import static kestrel.web.Field.TRAIL;
+import static kestrel.web.Field.TRAIL_BPS;
 import static kestrel.web.Field.TYPE;
 import static kestrel.web.Field.VALID_UNTIL;
 import static kestrel.web.Field.VALUE;
@@ -56,6 +58,8 @@ enum Operation {
                     PRICE,
                     STOP_PRICE,
                     STOP_LIMIT_PRICE,
+                    TRAIL,
+                    TRAIL_BPS,
                     MAX_SPEND,
                     LABEL,
                     VALID_UNTIL,
@@ -68,7 +72,7 @@ enum Operation {
             "POST",
             "/v1/replaces",
             mask(ACCOUNT, CLIENT_ORDER_ID, PAIR, TARGET_CLIENT_ORDER_ID, QUANTITY),
-            mask(PRICE, STOP_PRICE, STOP_LIMIT_PRICE, LABEL, VALID_UNTIL, RESENT, FIRST_SENT)),
+            mask(PRICE, STOP_PRICE, STOP_LIMIT_PRICE, TRAIL, TRAIL_BPS, LABEL, VALID_UNTIL, RESENT, FIRST_SENT)),
     QUOTE(
             "POST",
             "/v1/quotes",

@@ -169,6 +169,11 @@ final class Reports {
         if (conditions.stopLimitPrice() != 0) {
             out.amount("stop_limit_price", conditions.stopLimitPrice(), markets.tickSize(pair));
         }
+        if (conditions.trail() != 0) {
+            out.amount("trail", conditions.trail(), markets.tickSize(pair));
+        } else if (conditions.trailBps() != 0) {
+            out.number("trail_bps", conditions.trailBps());
+        }
         writeMaxSpend(pair, conditions.maxSpend(), markets, out);
     }
 

@@ -7,12 +7,35 @@ package kestrel.protocol;
  * @param isOco whether the order rests on its book meanwhile
  * @param stopLimitPrice in ticks: the price at which an {@code oco} enters again. With zero it enters as a market order
  * @param maxSpend for an {@code oco} buy with no such price: the units that all its fills together may cost
+ * @param trail in ticks: how far a trailing stop's price stays from the best trade since it arrived. Only its shard knows that price
+ * @param trailBps the same, in basis points of that trade's price
  */
-public record Conditions(long stopPrice, boolean isOco, long stopLimitPrice, long maxSpend) {
-    public static final Conditions NONE = new Conditions(0, false, 0, 0);
+public record Conditions(long stopPrice, boolean isOco, long stopLimitPrice, long maxSpend, long trail, long trailBps) {
+    public static final Conditions NONE = new Conditions(0, false, 0, 0, 0, 0);
 
-    public static Conditions ofStop(long stopPrice) {
-        return stopPrice == 0 ? NONE : new Conditions(stopPrice, false, 0, 0);
+    public static final long MAX_TRAIL = Long.MAX_VALUE / 2;
+    public static final long MAX_TRAIL_BPS = 9_999;
+
+    public static Conditions ofOco(long stopPrice, long stopLimitPrice, long maxSpend) {
+        return new Conditions(stopPrice, true, stopLimitPrice, maxSpend, 0, 0);
+    }
+
+    /** From its {@link #trigger}. */
+    public static Conditions ofStop(long trigger) {
+        if (trigger >= 0) {
+            return trigger == 0 ? NONE : new Conditions(trigger, false, 0, 0, 0, 0);
+        }
+        boolean inBps = trigger % 2 != 0;
+        return new Conditions(0, false, 0, 0, inBps ? 0 : -trigger / 2, inBps ? -trigger / 2 : 0);
+    }
+
+    /** The stop price or the trail in one number. A trail is doubled and negated, and one less if it is in basis points. */
+    public long trigger() {
+        return stopPrice - 2 * (trail + trailBps) - Long.signum(trailBps);
+    }
+
+    public boolean trails() {
+        return trail != 0 || trailBps != 0;
     }
 
     public boolean isNone() {
@@ -21,7 +44,7 @@ public record Conditions(long stopPrice, boolean isOco, long stopLimitPrice, lon
 
     /** Whether they keep the order off its book. */
     public boolean waits() {
-        return stopPrice != 0 && !isOco;
+        return (stopPrice != 0 || trails()) && !isOco;
     }
 
     /** Whether they must be sent beside an {@link OrderState}, whose own numbers have room only for those of a waiting stop. */
@@ -31,12 +54,10 @@ public record Conditions(long stopPrice, boolean isOco, long stopLimitPrice, lon
 
     /** A replace keeps the prices that it leaves out. */
     public Conditions amendedBy(Request replace) {
-        long newLimit = replace.get(OrderField.STOP_LIMIT_PRICE);
-        return new Conditions(
-                replace.isStop() ? replace.stopPrice() : stopPrice,
-                isOco,
-                newLimit != 0 ? newLimit : stopLimitPrice,
-                maxSpend);
+        Conditions asked = replace.conditions();
+        Conditions trigger = asked.waits() ? asked : this;
+        long limit = asked.stopLimitPrice != 0 ? asked.stopLimitPrice : stopLimitPrice;
+        return new Conditions(trigger.stopPrice, isOco, limit, maxSpend, trigger.trail, trigger.trailBps);
     }
 
     /** For an {@code oco}: a sell's stop price must be below the price at which it rests, and a buy's above. */
@@ -70,11 +91,13 @@ public record Conditions(long stopPrice, boolean isOco, long stopLimitPrice, lon
                 .varint(stopPrice)
                 .flag(isOco)
                 .varint(stopLimitPrice)
-                .varint(maxSpend));
+                .varint(maxSpend)
+                .varint(trail)
+                .varint(trailBps));
     }
 
     public static Conditions read(Decoder in) {
         Decoder blob = in.blob(new Decoder());
-        return new Conditions(blob.varint(), blob.flag(), blob.varint(), blob.varint());
+        return new Conditions(blob.varint(), blob.flag(), blob.varint(), blob.varint(), blob.varint(), blob.varint());
     }
 }

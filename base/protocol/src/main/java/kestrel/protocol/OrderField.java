@@ -51,7 +51,11 @@ public enum OrderField implements Field {
 
     /** On an {@code oco} that enters again: what it has filled so far, and the value of that. Only its shard sets them. */
     FILLED_LOTS(Part.DECISION, Rulebook.V0_7),
-    FILLED_VALUE(Part.DECISION, Rulebook.V0_7);
+    FILLED_VALUE(Part.DECISION, Rulebook.V0_7),
+
+    /** On a trailing stop or its replace, which has one of the two in place of a stop price. See {@link Conditions#trail}. */
+    TRAIL(Part.TERMS, Rulebook.V0_7),
+    TRAIL_BPS(Part.TERMS, Rulebook.V0_7);
 
     /** Who sets a field, and how far it goes. */
     public enum Part {
@@ -111,7 +115,7 @@ public enum OrderField implements Field {
         return switch (this) {
             case LADDER, QUOTE_NUMBER, QUOTE_OUTCOME, ID_APART -> action == Action.QUOTE;
             case WINDOW_MILLIS, BY_VALUE -> action == Action.PROTECT;
-            case STOP_PRICE, STOP_LIMIT_PRICE -> action == Action.NEW || action == Action.REPLACE;
+            case STOP_PRICE, STOP_LIMIT_PRICE, TRAIL, TRAIL_BPS -> action == Action.NEW || action == Action.REPLACE;
             case OCO, OCO_MAX_SPEND -> action == Action.NEW;
             default -> true;
         };

@@ -8,7 +8,7 @@ package kestrel.protocol;
  * @param total in lots, including what has filled. Zero for a buy by amount
  * @param filledValue the sum of ticks times lots over its fills, which stops at the largest long. Zero if the order is not
  *     {@linkplain Request#isTracked tracked} and had a fill under a release before 0.6.0
- * @param conditions of a stop or an {@code oco} that has not been triggered. A stop has no fills until then, so its price is written in
+ * @param conditions of a stop or an {@code oco} that has not been triggered. A stop has no fills until then, so its {@link Conditions#trigger} is written in
  *     place of their value
  */
 public record OrderState(String label, long price, long total, long filled, long filledValue, Conditions conditions) {
@@ -40,7 +40,7 @@ public record OrderState(String label, long price, long total, long filled, long
         return new OrderState(label, price, total, filled, filledValue, next);
     }
 
-    /** In ticks, or zero. */
+    /** In ticks. Zero for a trailing stop too. */
     public long stopPrice() {
         return conditions.stopPrice();
     }
@@ -109,6 +109,6 @@ public record OrderState(String label, long price, long total, long filled, long
 
     /** No order has both, so they are stored as one. */
     public long valueOrStopPrice() {
-        return waits() ? stopPrice() : filledValue;
+        return waits() ? conditions.trigger() : filledValue;
     }
 }

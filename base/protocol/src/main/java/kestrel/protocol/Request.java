@@ -149,6 +149,16 @@ public final class Request {
         return with(OrderField.STOP_PRICE, ticks > 0 ? ticks : -1);
     }
 
+    /** Makes a market order a stop that trails the best trade by so many ticks, or has a replace give its target that trail. */
+    public Request withTrail(long ticks) {
+        return with(OrderField.TRAIL, ticks > 0 ? ticks : -1);
+    }
+
+    /** As {@link #withTrail}, in basis points of that trade's price. */
+    public Request withTrailBps(long bps) {
+        return with(OrderField.TRAIL_BPS, bps > 0 ? bps : -1);
+    }
+
     /**
      * Makes a {@code gtc} limit order an {@code oco}. Once a trade reaches the stop price, what is still open enters again as a market order.
      *
@@ -173,7 +183,9 @@ public final class Request {
         return with(OrderField.STOP_PRICE, all.stopPrice())
                 .with(OrderField.OCO, all.isOco() ? 1 : 0)
                 .with(OrderField.STOP_LIMIT_PRICE, all.stopLimitPrice())
-                .with(OrderField.OCO_MAX_SPEND, all.maxSpend());
+                .with(OrderField.OCO_MAX_SPEND, all.maxSpend())
+                .with(OrderField.TRAIL, all.trail())
+                .with(OrderField.TRAIL_BPS, all.trailBps());
     }
 
     /** As they were sent. An order that {@link #isTriggered} still has them here. */
@@ -181,7 +193,13 @@ public final class Request {
         if (!has(OptionValues.FIELDS)) {
             return Conditions.NONE;
         }
-        return new Conditions(stopPrice(), isOco(), get(OrderField.STOP_LIMIT_PRICE), get(OrderField.OCO_MAX_SPEND));
+        return new Conditions(
+                stopPrice(),
+                isOco(),
+                get(OrderField.STOP_LIMIT_PRICE),
+                get(OrderField.OCO_MAX_SPEND),
+                get(OrderField.TRAIL),
+                get(OrderField.TRAIL_BPS));
     }
 
     /** Makes a stop into the order that its shard enters. */
@@ -394,9 +412,13 @@ public final class Request {
         return get(OrderField.STOP_PRICE);
     }
 
-    /** Whether it is a stop, or a replace that gives a stop price. An {@code oco} is neither. */
+    /** Whether it is a stop, or a replace that gives a stop price or a trail. An {@code oco} is neither. */
     public boolean isStop() {
-        return stopPrice() != 0 && !isOco();
+        return has(OptionValues.FIELDS) && (stopPrice() != 0 || trails()) && !isOco();
+    }
+
+    public boolean trails() {
+        return get(OrderField.TRAIL) != 0 || get(OrderField.TRAIL_BPS) != 0;
     }
 
     public boolean isOco() {

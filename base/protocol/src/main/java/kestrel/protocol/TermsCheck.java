@@ -32,7 +32,22 @@ public final class TermsCheck {
         if (!fits(pair, request.price, request.quantity)) {
             return Reason.OVERFLOW;
         }
-        return request.fields().isEmpty() ? null : faultInOco(request, pair);
+        if (request.fields().isEmpty()) {
+            return null;
+        }
+        return request.trails() ? faultInTrail(request) : faultInOco(request, pair);
+    }
+
+    /** Only a stop market order trails, and it has nothing else to trigger it. */
+    private static @Nullable Reason faultInTrail(Request request) {
+        Conditions terms = request.conditions();
+        if (terms.trail() > Conditions.MAX_TRAIL) {
+            return Reason.OVERFLOW;
+        }
+        boolean isInRange = terms.trail() >= 0 && terms.trailBps() >= 0 && terms.trailBps() <= Conditions.MAX_TRAIL_BPS;
+        boolean isAlone = (terms.trail() == 0 || terms.trailBps() == 0)
+                && terms.equals(new Conditions(0, false, 0, 0, terms.trail(), terms.trailBps()));
+        return isInRange && isAlone && request.price == 0 ? null : Reason.BAD_PRICE;
     }
 
     /** Also for a request that is none, but has some of its terms. */

@@ -29,7 +29,9 @@ public final class UnlistedPair {
         if (!terms.isNone()) {
             // No other field counts in its fingerprint, and a block that a client has filled could not take the longer
             // number.
-            request.withFields(Fields.NONE).with(new Conditions(terms.stopPrice() == 0 ? 0 : -1, terms.isOco(), 0, 0));
+            request.withFields(Fields.NONE)
+                    .with(new Conditions(
+                            terms.stopPrice() == 0 ? 0 : -1, terms.isOco(), 0, 0, terms.trails() ? -1 : 0, 0));
         }
         return request.action != Action.QUOTE ? request : Quotes.withLadder(request, Ladder.EMPTY);
     }

@@ -49,7 +49,9 @@ public final class OrderFile {
             "window_ms",
             "value",
             "stop_price",
-            "stop_limit_price");
+            "stop_limit_price",
+            "trail",
+            "trail_bps");
 
     private static final int TIME = HEADER.column("time_us");
     private static final int ACCOUNT = HEADER.column("account");
@@ -75,6 +77,8 @@ public final class OrderFile {
     private static final int WINDOW = HEADER.column("window_ms");
     private static final int STOP_PRICE = HEADER.column("stop_price");
     private static final int STOP_LIMIT_PRICE = HEADER.column("stop_limit_price");
+    private static final int TRAIL = HEADER.column("trail");
+    private static final int TRAIL_BPS = HEADER.column("trail_bps");
     private static final int VALUE = HEADER.column("value");
     private static final Pattern LEVELS = Pattern.compile("[0-9.,eE+-]+:[0-9.,eE+-]+( .*)?");
     private static final Pattern CLOCK = Pattern.compile("(?i)([01]?[0-9]|2[0-3]):[0-5][0-9]( [a-z]+)?");
@@ -116,6 +120,8 @@ public final class OrderFile {
             return switch (part) {
                 case PRICE -> PRICE;
                 case STOP_PRICE -> STOP_PRICE;
+                case TRAIL -> TRAIL;
+                case TRAIL_BPS -> TRAIL_BPS;
                 case STOP_LIMIT_PRICE -> STOP_LIMIT_PRICE;
                 case QUANTITY -> QUANTITY;
                 case VALUE -> VALUE;
@@ -213,7 +219,8 @@ public final class OrderFile {
     }
 
     private static void refuseTermsOfOrder(CsvInput row, String why) {
-        for (int column : new int[] {SIDE, PRICE, STOP_PRICE, STOP_LIMIT_PRICE, QUANTITY, TARGET, TYPE, TIF}) {
+        for (int column :
+                new int[] {SIDE, PRICE, STOP_PRICE, STOP_LIMIT_PRICE, TRAIL, TRAIL_BPS, QUANTITY, TARGET, TYPE, TIF}) {
             if (row.has(column)) {
                 throw row.badValue(column, "does not apply: " + why);
             }

@@ -16,7 +16,8 @@ import kestrel.protocol.operate.ReverseTrade;
 
 /** Writes the venue's ids and whole numbers as the names and decimal amounts that they stand for. */
 public final class Columns {
-    public static final String CONDITIONS = "stop_price,type,stop_limit_price";
+    public static final String AFTER_TYPE = "stop_limit_price,trail,trail_bps";
+    public static final String CONDITIONS = "stop_price,type," + AFTER_TYPE;
 
     private final Listing listing;
     private final List<Step> ticks;
@@ -59,7 +60,14 @@ public final class Columns {
     public CsvOutput conditions(int pair, OrderState order) {
         Conditions conditions = order.conditions();
         price(pair, conditions.stopPrice()).text(conditions.isNone() ? "" : Words.of(order.type()));
-        return price(pair, conditions.stopLimitPrice());
+        return afterType(pair, conditions);
+    }
+
+    /** The columns of {@link #AFTER_TYPE}. */
+    public CsvOutput afterType(int pair, Conditions conditions) {
+        price(pair, conditions.stopLimitPrice());
+        price(pair, conditions.trail());
+        return conditions.trailBps() == 0 ? out.empty() : out.number(conditions.trailBps());
     }
 
     /** Two columns. Each is empty for zero, as a market order has no price and a buy by amount no quantity. */

@@ -34,10 +34,11 @@ import kestrel.protocol.operate.ReverseTrade;
 public final class HistoryRows implements OrderHistory.Listener {
     public static final String HEADER =
             "time_us,event,reason,pair,pair_seq,request_id,side,tif,price,quantity,trade_seq,liquidity,account,asset,amount,history,"
-                    + "stop_price,uncross,max_spend,expires_at,valid_until,self_trade,window_ms,value,label,type,stop_limit_price";
+                    + "stop_price,uncross,max_spend,expires_at,valid_until,self_trade,window_ms,value,label,type,"
+                    + Columns.AFTER_TYPE;
 
     /** Those after {@code uncross}, which only a request's row fills. */
-    private static final int OPTION_COLUMNS = 9;
+    private static final int OPTION_COLUMNS = 11;
 
     private final Listing listing;
     private final long account;
@@ -185,7 +186,7 @@ public final class HistoryRows implements OrderHistory.Listener {
         var _ = request.get(OrderField.BY_VALUE) == 0 ? out.empty() : columns.amount(pair.quote(), request.quantity);
         var _ = options.label().isEmpty() ? out.empty() : out.anyText(options.label());
         out.text(request.action == Action.NEW && !conditions.isNone() ? Words.of(request.type()) : "");
-        columns.price(pair.id(), conditions.stopLimitPrice()).endRow();
+        columns.afterType(pair.id(), conditions).endRow();
     }
 
     private void numberUnlessZero(long number) {

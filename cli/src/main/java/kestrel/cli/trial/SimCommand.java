@@ -85,6 +85,10 @@ public final class SimCommand implements Runnable {
     @Option(names = "--oco", description = "Have traders place and replace oco orders too.")
     boolean withOco;
 
+    /** Off for the same reason (journal/trailing-stops.md). Use it after a change to stops. */
+    @Option(names = "--trails", description = "Have traders place and replace trailing stops too.")
+    boolean withTrails;
+
     /** Off for the same reason. Use it before a release. */
     @Option(
             names = "--everything",
@@ -193,6 +197,7 @@ public final class SimCommand implements Runnable {
             case RELIST -> withRelist;
             case AMOUNTS -> withAmounts;
             case OCO -> withOco;
+            case TRAILS -> withTrails;
             case HALTS, MASS_QUOTES -> false;
         });
         return features;

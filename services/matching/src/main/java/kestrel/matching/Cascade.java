@@ -192,7 +192,7 @@ final class Cascade {
         entering.maxSpend = state.conditions().unspent(terms, state.filledValue());
         entering.locked = order.lock(terms);
         entering.withLabel(state.label())
-                .with(new Conditions(state.stopPrice(), true, 0, 0))
+                .with(Conditions.ofOco(state.stopPrice(), 0, 0))
                 .with(OrderField.FILLED_LOTS, state.filled())
                 .with(OrderField.FILLED_VALUE, state.filledValue());
     }

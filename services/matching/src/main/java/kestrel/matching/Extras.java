@@ -54,7 +54,7 @@ final class Extras {
             expiries.set(order.account, order.clientOrderId, order.expiresAt());
         }
         if (Traits.has(traits, Traits.OCO)) {
-            waiting.add(order);
+            waiting.addOco(order);
         }
     }
 

@@ -38,7 +38,7 @@ final class OwnOrders {
 
     void add(int order, long account, int ladder, long rank) {
         nodes.set(order, RANK, rank);
-        nodes.set(order, ARRIVAL, arrivals.add(0, 1));
+        nodes.set(order, ARRIVAL, nextArrival());
         nodes.set(order, PLACE, IntPair.of(NONE, 1));
         int root = roots.findOrInsert(account, ladder);
         setRoot(root, merge(unlessAbandoned((int) roots.get(root, 0), ladder), order));
@@ -82,6 +82,15 @@ final class OwnOrders {
 
     long rank(int order) {
         return nodes.get(order, RANK);
+    }
+
+    long arrival(int order) {
+        return nodes.get(order, ARRIVAL);
+    }
+
+    /** Also for an order that is kept elsewhere, and must be compared with these. */
+    long nextArrival() {
+        return arrivals.add(0, 1);
     }
 
     /** An order that is not here comes after all that are. */

@@ -98,10 +98,10 @@ final class StopOrders {
             end(stop, Subject.REQUEST, Relisting.outcomeOn(pair));
         } else if (late) {
             end(stop, Subject.REQUEST, Outcome.STALE);
-        } else if (wouldTrigger(pair, stop.side, stop.stopPrice())) {
+        } else if (!stop.trails() && wouldTrigger(pair, stop.side, stop.stopPrice())) {
             end(stop, Subject.REQUEST, Outcome.WOULD_TRIGGER);
         } else {
-            waiting.add(stop);
+            waiting.addStop(stop, limits.lastPrice(pair.id()));
             reportWaiting(stop, 0);
         }
     }
@@ -126,24 +126,26 @@ final class StopOrders {
     private Outcome replace(Pair pair, Request request, int stop, boolean late) {
         if (order.side != request.side) {
             return Outcome.TOO_LATE;
-        } else if (order.market != (request.price == 0) || request.get(OrderField.STOP_LIMIT_PRICE) != 0) {
+        } else if (order.market != (request.price == 0)
+                || order.trails() != request.trails()
+                || request.get(OrderField.STOP_LIMIT_PRICE) != 0) {
             return Outcome.WRONG_TYPE;
         }
         setReplaced(pair, request);
         long excess = Math.addExact(order.locked, request.locked) - replaced.locked;
         if (replaced.price == order.price
-                && replaced.stopPrice() == order.stopPrice()
+                && replaced.conditions().equals(order.conditions())
                 && replaced.quantity <= order.quantity) {
             waiting.change(stop, replaced);
         } else if (late) {
             return Outcome.STALE;
         } else if (excess < 0) {
             return Outcome.SHORT_LOCK;
-        } else if (wouldTrigger(pair, order.side, replaced.stopPrice())) {
+        } else if (!order.trails() && wouldTrigger(pair, order.side, replaced.stopPrice())) {
             return Outcome.WOULD_TRIGGER;
         } else {
             waiting.remove(stop);
-            waiting.add(replaced);
+            waiting.addStop(replaced, limits.lastPrice(pair.id()));
         }
         // As on the book, a replace's own events have the label that it replaces.
         String label = order.label().toString();
@@ -158,9 +160,7 @@ final class StopOrders {
         if (!order.market || order.side == Side.SELL) {
             replaced.locked = pair.paid(order.side, request.price, request.quantity);
         }
-        if (request.stopPrice() != 0) {
-            replaced.withStop(request.stopPrice());
-        }
+        replaced.with(order.conditions().amendedBy(request));
         if (order.isTracked() && !request.label().isEmpty()) {
             replaced.withLabel(request.label());
         }

@@ -12,21 +12,23 @@ import kestrel.state.RecordTable;
 
 /**
  * The stops that have yet to enter their books, and the {@code oco}s that have yet to enter again. Each is in one of its pair's three heaps: the buys and the sells, by stop price and
- * then age, or the queue of those that a trade has triggered. A stop is named by its slot.
+ * then age, or the queue of those that a trade has triggered. One that trails waits in {@link TrailingStops} instead. A stop is named by its slot.
  */
 final class WaitingStops {
     private static final int PAIR = 0;
-    /** A side's ordinal, or {@link #QUEUE}. */
+    /** A side's ordinal, {@link #QUEUE}, or {@link #TRAILING} plus a side's ordinal. */
     private static final int HEAP = 1;
 
     /** If set, the order is on its book, and only its conditions and options count here. {@link Extras} has its expiry time. */
     private static final int IS_OCO = 2;
 
     private static final int QUEUE = 2;
+    private static final int TRAILING = 3;
 
     private final RecordTable stops;
     private final StoredRequests terms;
     private final OwnOrders heaps;
+    private final TrailingStops trailing;
     private final Deadlines expiries;
     private final LongArray ocoCount;
     private final Request scratch = new Request();
@@ -37,6 +39,7 @@ final class WaitingStops {
         ocoCount = memory.newArray();
         terms = new StoredRequests(memory);
         heaps = new OwnOrders(memory);
+        trailing = new TrailingStops(memory);
     }
 
     int size() {
@@ -61,7 +64,7 @@ final class WaitingStops {
         int stop = find(account, clientOrderId);
         read(stop, scratch);
         remove(stop);
-        add(scratch.with(conditions));
+        addOco(scratch.with(conditions));
     }
 
     /** The most that it has held, which is also the highest slot. */
@@ -94,17 +97,33 @@ final class WaitingStops {
         return terms.read(stop, into);
     }
 
-    void add(Request order) {
+    /** @param lastPrice of its pair's last trade, or zero */
+    void addStop(Request order, long lastPrice) {
+        int stop = insert(order);
+        if (order.trails()) {
+            stops.set(stop, HEAP, TRAILING + (long) order.side.ordinal());
+            long mark = lastPrice == 0 ? TrailingStops.NEVER : rank(order.side, lastPrice);
+            trailing.add(stop, Levels.ladder(order.pair, order.side), heaps.nextArrival(), order.conditions(), mark);
+        } else {
+            join(stop, order.side.ordinal(), rank(order.side, order.stopPrice()));
+        }
+        if (Traits.has(Traits.of(order), Traits.EXPIRES)) {
+            expiries.set(order.account, order.clientOrderId, order.expiresAt());
+        }
+    }
+
+    void addOco(Request order) {
+        int stop = insert(order);
+        stops.set(stop, IS_OCO, 1);
+        ocoCount.add(0, 1);
+        join(stop, order.side.ordinal(), rank(order.side, order.stopPrice()));
+    }
+
+    private int insert(Request order) {
         int stop = stops.insert(order.account, order.clientOrderId);
         stops.set(stop, PAIR, order.pair);
         terms.add(stop, order);
-        join(stop, order.side.ordinal(), rank(order.side, order.stopPrice()));
-        if (order.isOco()) {
-            stops.set(stop, IS_OCO, 1);
-            ocoCount.add(0, 1);
-        } else if (Traits.has(Traits.of(order), Traits.EXPIRES)) {
-            expiries.set(order.account, order.clientOrderId, order.expiresAt());
-        }
+        return stop;
     }
 
     /** It keeps its place. */
@@ -129,7 +148,7 @@ final class WaitingStops {
         return rank(side, stopPrice) <= rank(side, price);
     }
 
-    /** Queues the next stop that a trade at the price triggers, and returns whether there was one. */
+    /** Has trailing stops follow a trade at the price, queues the next stop that it triggers, and returns whether there was one. */
     boolean queueNext(int pair, long price) {
         return queueNext(pair, Side.BUY, price) || queueNext(pair, Side.SELL, price);
     }
@@ -140,18 +159,30 @@ final class WaitingStops {
 
     /** Any of the pair's, if it has one. */
     int anyOf(int pair) {
-        int stop = NONE;
-        for (int heap = 0; heap <= QUEUE && stop == NONE; heap++) {
-            stop = first(pair, heap);
-        }
-        return stop;
+        int stop = next(pair, Side.BUY);
+        stop = stop != NONE ? stop : next(pair, Side.SELL);
+        return stop != NONE ? stop : firstQueued(pair);
+    }
+
+    /** The side's stop that a trade would queue first, if it has any. */
+    private int next(int pair, Side side) {
+        int ladder = Levels.ladder(pair, side);
+        int fixed = first(pair, side.ordinal());
+        int byRank = fixed == NONE ? 1 : Long.compare(heaps.rank(fixed), trailing.lowestRank(ladder));
+        int moving = byRank < 0 ? NONE : trailing.first(ladder);
+        return moving == NONE || (byRank == 0 && heaps.arrival(fixed) < trailing.arrival(moving)) ? fixed : moving;
     }
 
     private boolean queueNext(int pair, Side side, long price) {
-        int stop = first(pair, side.ordinal());
-        if (stop == NONE || heaps.rank(stop) > rank(side, price)) {
+        int ladder = Levels.ladder(pair, side);
+        long rank = rank(side, price);
+        trailing.follow(ladder, rank);
+        int fixed = first(pair, side.ordinal());
+        boolean reachesTrail = trailing.lowestRank(ladder) <= Math.min(rank, TrailingStops.NEVER - 1);
+        if (!reachesTrail && (fixed == NONE || heaps.rank(fixed) > rank)) {
             return false;
         }
+        int stop = next(pair, side);
         leave(stop);
         join(stop, QUEUE, 0);
         return true;
@@ -167,7 +198,12 @@ final class WaitingStops {
     }
 
     private void leave(int stop) {
-        heaps.remove(stop, owner(pair(stop)), (int) stops.get(stop, HEAP));
+        int heap = (int) stops.get(stop, HEAP);
+        if (heap < TRAILING) {
+            heaps.remove(stop, owner(pair(stop)), heap);
+        } else {
+            trailing.remove(stop, Levels.ladder(pair(stop), heap == TRAILING ? Side.BUY : Side.SELL));
+        }
     }
 
     /** The pair takes an account's place as the owner of its heaps. */

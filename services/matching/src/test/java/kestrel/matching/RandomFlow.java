@@ -6,6 +6,7 @@ import java.util.Random;
 import java.util.stream.Stream;
 import kestrel.protocol.Action;
 import kestrel.protocol.Breaker;
+import kestrel.protocol.Conditions;
 import kestrel.protocol.FeeRates;
 import kestrel.protocol.Ladder;
 import kestrel.protocol.OrderField;
@@ -145,12 +146,20 @@ final class RandomFlow {
         if (!isStop && order.tif == TimeInForce.GTC && random.nextInt(stopsOneIn) == 0) {
             makeOco(order, pair);
         }
-        if (isStop || !order.market) {
+        if (isStop && order.market && random.nextBoolean()) {
+            placed.add(withTrail(order));
+        } else if (isStop || !order.market) {
             placed.add(isStop ? order.withStop(price(side.opposite())) : order);
         }
         return random.nextInt(4) == 0
                 ? order.with(RequestOptions.NONE.withSelfTrade(pick(List.of(SelfTrade.values()))))
                 : order;
+    }
+
+    private Request withTrail(Request request) {
+        long ticks = 1L + random.nextInt(random.nextBoolean() ? 3 : priceRange);
+        long bps = Math.clamp(ticks * 10_000 / (lowestPrice + priceRange), 1, Conditions.MAX_TRAIL_BPS);
+        return random.nextBoolean() ? request.withTrail(ticks) : request.withTrailBps(bps);
     }
 
     private void makeOco(Request order, Pair pair) {
@@ -205,13 +214,15 @@ final class RandomFlow {
         }
         long price = random.nextBoolean() ? target.price : price(target.side);
         Request replace = new Request().replace(account, ++lastId, pair, target.clientOrderId, price, quantity());
-        if (price == 0 || random.nextInt(target.stopPrice() != 0 ? 2 : 30) == 0) {
+        if (price == 0 && random.nextInt(4) < (target.trails() ? 3 : 1)) {
+            var _ = target.trails() && random.nextBoolean() ? replace.with(target.conditions()) : withTrail(replace);
+        } else if (price == 0 || random.nextInt(target.stopPrice() != 0 ? 2 : 30) == 0) {
             replace.withStop(
                     target.stopPrice() != 0 && random.nextBoolean()
                             ? target.stopPrice()
                             : price(target.side.opposite()));
         }
-        if (random.nextInt(target.conditions().stopLimitPrice() != 0 ? 3 : 40) == 0) {
+        if (!replace.trails() && random.nextInt(target.conditions().stopLimitPrice() != 0 ? 3 : 40) == 0) {
             replace.withStopLimit(price(target.side.opposite()));
         }
         replace.side = target.side;

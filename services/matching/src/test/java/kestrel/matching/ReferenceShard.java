@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.Objects;
 import java.util.stream.Collectors;
@@ -47,9 +48,11 @@ import org.jspecify.annotations.Nullable;
 final class ReferenceShard {
     private static final BigInteger BPS = BigInteger.valueOf(10_000);
 
-    private static final Comparator<Request> IN_TURN = Comparator.<Request, Boolean>comparing(
-                    stop -> stop.side == Side.SELL)
-            .thenComparingLong(stop -> stop.side == Side.BUY ? stop.stopPrice() : -stop.stopPrice());
+    private final Comparator<Request> inTurn = Comparator.<Request, Boolean>comparing(stop -> stop.side == Side.SELL)
+            .thenComparingLong(stop -> stop.side == Side.BUY ? stopPrice(stop) : -stopPrice(stop));
+
+    /** By trailing stop: the last trade before it arrived, and all since. */
+    private final Map<Request, LongSummaryStatistics> tradesSeen = new HashMap<>();
 
     private static final class Order {
         final long account;
@@ -218,7 +221,7 @@ final class ReferenceShard {
                 cancel(order);
             }
         }
-        for (Request stop : Stream.concat(waitingStops.stream().sorted(IN_TURN), queuedStops.stream())
+        for (Request stop : Stream.concat(waitingStops.stream().sorted(inTurn), queuedStops.stream())
                 .filter(stop -> stop.pair == pair.id())
                 .toList()) {
             out.request(new Request().remove(stop.account, pair.id(), stop.clientOrderId, why), nextPairSeq(pair.id()));
@@ -388,7 +391,7 @@ final class ReferenceShard {
     }
 
     private void placeStop(Request request) {
-        if (isShutOut(request) || isReached(request.pair, request.side, request.stopPrice())) {
+        if (isShutOut(request) || (!request.trails() && isReached(request.pair, request.side, request.stopPrice()))) {
             describeStop(request);
             out.done(
                     Subject.REQUEST,
@@ -397,9 +400,31 @@ final class ReferenceShard {
                     request.locked);
         } else {
             Request stop = new Request().copyFrom(request);
-            waitingStops.add(stop);
+            startWaiting(stop);
             reportWaiting(stop);
         }
+    }
+
+    private void startWaiting(Request stop) {
+        waitingStops.add(stop);
+        tradesSeen.put(
+                stop,
+                Stream.ofNullable(lastPrices.get(stop.pair))
+                        .mapToLong(price -> price)
+                        .summaryStatistics());
+    }
+
+    private long stopPrice(Request stop) {
+        LongSummaryStatistics seen = tradesSeen.get(stop);
+        Conditions terms = stop.conditions();
+        if (seen == null || !stop.trails()) {
+            return stop.stopPrice();
+        } else if (seen.getCount() == 0) {
+            return stop.side == Side.BUY ? Long.MAX_VALUE : -Long.MAX_VALUE;
+        }
+        return stop.side == Side.BUY
+                ? Math.ceilDiv(seen.getMin() * (10_000 + terms.trailBps()), 10_000) + terms.trail()
+                : seen.getMax() * (10_000 - terms.trailBps()) / 10_000 - terms.trail();
     }
 
     private Outcome amendStop(Request stop, Request request) {
@@ -416,27 +441,29 @@ final class ReferenceShard {
     }
 
     private Outcome replaceStop(Request stop, Request request) {
-        if (stop.market != (request.price == 0) || request.conditions().stopLimitPrice() != 0) {
+        if (stop.market != (request.price == 0)
+                || stop.trails() != request.trails()
+                || request.conditions().stopLimitPrice() != 0) {
             return Outcome.WRONG_TYPE;
         }
-        long stopPrice = request.isStop() ? request.stopPrice() : stop.stopPrice();
-        if (request.price != stop.price || stopPrice != stop.stopPrice() || request.quantity > stop.quantity) {
+        Conditions trigger = request.isStop() ? request.conditions() : stop.conditions();
+        if (request.price != stop.price || !trigger.equals(stop.conditions()) || request.quantity > stop.quantity) {
             if (isShutOut(request)) {
                 return Outcome.STALE;
             }
             if (need(stop, request.price, request.quantity) > stop.locked + request.locked) {
                 return Outcome.SHORT_LOCK;
             }
-            if (isReached(stop.pair, stop.side, stopPrice)) {
+            if (!stop.trails() && isReached(stop.pair, stop.side, trigger.stopPrice())) {
                 return Outcome.WOULD_TRIGGER;
             }
             forgetStop(stop);
-            waitingStops.add(stop);
+            startWaiting(stop);
         }
         stop.price = request.price;
         stop.quantity = request.quantity;
         stop.locked += request.locked;
-        reportWaiting(stop.withStop(stopPrice));
+        reportWaiting(stop.with(trigger));
         return Outcome.APPLIED;
     }
 
@@ -464,9 +491,14 @@ final class ReferenceShard {
 
     /** After each trade. */
     private void queueStops(int pair) {
+        tradesSeen.forEach((stop, seen) -> {
+            if (stop.pair == pair) {
+                seen.accept(lastPrices.getOrDefault(pair, 0L));
+            }
+        });
         List<Request> reached = waitingStops.stream()
-                .filter(stop -> stop.pair == pair && isReached(pair, stop.side, stop.stopPrice()))
-                .sorted(IN_TURN)
+                .filter(stop -> stop.pair == pair && isReached(pair, stop.side, stopPrice(stop)))
+                .sorted(inTurn)
                 .toList();
         waitingStops.removeAll(reached);
         queuedStops.addAll(reached);
@@ -491,7 +523,7 @@ final class ReferenceShard {
         oco.locked = order.locked;
         oco.maxSpend =
                 Math.max(0, conditions.maxSpend() - order.value * terms(order).tickLotUnits());
-        return oco.with(new Conditions(conditions.stopPrice(), true, 0, 0))
+        return oco.with(Conditions.ofOco(conditions.stopPrice(), 0, 0))
                 .with(OrderField.FILLED_LOTS, order.filled)
                 .with(OrderField.FILLED_VALUE, order.value)
                 .trigger();
@@ -520,6 +552,7 @@ final class ReferenceShard {
     private void forgetStop(Request stop) {
         waitingStops.remove(stop);
         queuedStops.remove(stop);
+        tradesSeen.remove(stop);
     }
 
     private Outcome cancel(Order order) {

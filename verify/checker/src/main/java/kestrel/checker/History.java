@@ -34,6 +34,9 @@ public interface History {
     /** Follows {@link #nextHasStop}, and makes the next limit order an {@code oco}, or gives the next replace a stop limit price. Zero is none. */
     void nextIsOco(long stopLimitPrice, long maxSpend);
 
+    /** Gives the next market order or replace a trail, in ticks or in basis points. The other is zero. */
+    void nextTrails(long ticks, long bps);
+
     /** The stop's events as it enters the book follow, under this number. */
     void triggered(long account, long id, int pair, long pairSeq);
 

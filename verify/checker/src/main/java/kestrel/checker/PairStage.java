@@ -176,7 +176,9 @@ final class PairStage implements Sink {
         request.validUntil = Header.optional(words, at, Header.OPTIONS + 3);
         request.sentMicros = Header.optional(words, at, Header.OPTIONS + 4);
         request.stopPrice = request.action == Action.QUOTE ? 0 : Header.optional(words, at, Header.STOP_PRICE);
-        boolean hasOcoTerms = request.action != Action.QUOTE && Header.length(words[at]) > Header.OCO;
+        request.trail = request.action == Action.QUOTE ? 0 : Header.optional(words, at, Header.TRAIL);
+        request.trailBps = request.action == Action.QUOTE ? 0 : Header.optional(words, at, Header.TRAIL + 1);
+        boolean hasOcoTerms = request.action != Action.QUOTE && Header.length(words[at]) == Header.OCO + 2;
         request.isOco = hasOcoTerms && request.action != Action.REPLACE;
         request.stopLimitPrice = hasOcoTerms ? words[at + Header.OCO] : 0;
         request.ocoMaxSpend = hasOcoTerms ? words[at + Header.OCO + 1] : 0;

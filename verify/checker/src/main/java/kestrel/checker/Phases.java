@@ -60,7 +60,7 @@ final class Phases {
 
     void rejectedForAuction(Request request) {
         rejectedForAuction = true;
-        if (request.stopPrice != 0
+        if (request.hasTrigger()
                 || (request.action != Action.IOC && request.action != Action.FOK && request.action != Action.MARKET)) {
             violation(Promise.JUSTIFIED_REJECTION, request + " was rejected by an auction, which takes its kind");
         }

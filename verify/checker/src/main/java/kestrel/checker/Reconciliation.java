@@ -104,7 +104,7 @@ final class Reconciliation implements FinalState {
         Stop stop = desk == null ? null : desk.rules.stops.find(account, id);
         if (desk != null
                 && stop != null
-                && stop.stopPrice == stopPrice
+                && stop.toldStopPrice() == stopPrice
                 && (stop.isOfOco || terms.equals(new Level(stop.side, stop.price, stop.quantity)))) {
             desk.rules.stops.remove(stop);
         } else {

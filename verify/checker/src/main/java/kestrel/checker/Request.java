@@ -25,6 +25,8 @@ final class Request {
     boolean isOco;
     long stopLimitPrice;
     long ocoMaxSpend;
+    long trail;
+    long trailBps;
     boolean once;
     boolean isRetry;
     boolean isMarkedByApi;
@@ -96,7 +98,15 @@ final class Request {
     Request next;
 
     boolean isByAmount() {
-        return action == Action.MARKET && side == Side.BUY && quantity == 0 && maxSpend > 0 && stopPrice == 0;
+        return action == Action.MARKET && side == Side.BUY && quantity == 0 && maxSpend > 0 && !hasTrigger();
+    }
+
+    boolean trails() {
+        return trail != 0 || trailBps != 0;
+    }
+
+    boolean hasTrigger() {
+        return stopPrice != 0 || trails();
     }
 
     @Override
@@ -113,6 +123,7 @@ final class Request {
             default -> action + " " + side + " " + quantity + " at " + price;
         };
         return "account " + account + " request " + id + " (" + terms + (stopPrice == 0 ? "" : ", from " + stopPrice)
-                + (isOco ? ", oco" : "") + (stopLimitPrice == 0 ? "" : ", then at " + stopLimitPrice) + ")";
+                + (isOco ? ", oco" : "") + (trails() ? ", trailing by " + trail + " or " + trailBps + " bps" : "")
+                + (stopLimitPrice == 0 ? "" : ", then at " + stopLimitPrice) + ")";
     }
 }

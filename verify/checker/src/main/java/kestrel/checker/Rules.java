@@ -254,7 +254,7 @@ final class Rules {
             trading.end(order, order.id, effect.locked, Outcome.STALE);
         } else if (order.isOco) {
             placeOco(order);
-        } else if (order.stopPrice != 0) {
+        } else if (order.hasTrigger()) {
             placeStop(order, lock);
         } else {
             long lots = order.isByAmount() ? pair.guards().mostLots() : order.quantity;
@@ -303,7 +303,7 @@ final class Rules {
             oco.dearestLimit = Math.max(oco.dearestLimit, request.stopLimitPrice);
         }
         boolean isOtherType = (oco == null || stop == null)
-                ? request.stopPrice != 0 || request.stopLimitPrice != 0
+                ? request.hasTrigger() || request.stopLimitPrice != 0
                 : request.price == 0 || (oco.stopLimitPrice == 0 && request.stopLimitPrice != 0);
         if (isOtherType) {
             book.touch(order);
@@ -416,10 +416,13 @@ final class Rules {
             expect.violation(
                     Promise.STOPS, order, "was accepted with a stop price that is not positive, or with no max_spend");
         }
-        if (Stops.isReached(order.side, order.stopPrice, trading.lastPrice)) {
+        Stop stop = new Stop(order);
+        if (stop.trails()) {
+            stop.trailFrom(trading.lastPrice);
+        }
+        if (Stops.isReached(order.side, stop.stopPrice, trading.lastPrice)) {
             trading.end(order, order.id, effect.locked, Outcome.WOULD_TRIGGER);
         } else {
-            Stop stop = new Stop(order);
             stops.add(stop);
             effect.rests = true;
             waiting(order, stop);
@@ -440,7 +443,9 @@ final class Rules {
         boolean touched = stop.touched;
         stop.touched = true;
         effect.released = effect.locked;
-        if ((stop.action == Action.MARKET) != (request.price == 0) || request.stopLimitPrice != 0) {
+        if ((stop.action == Action.MARKET) != (request.price == 0)
+                || stop.trails() != request.trails()
+                || request.stopLimitPrice != 0) {
             return Outcome.WRONG_TYPE;
         }
         long held = stop.lock(pair);
@@ -452,16 +457,22 @@ final class Rules {
             return request.outcome;
         }
         judgeLock(request, touched, held, needed);
-        if (request.price != stop.price || stopPrice != stop.stopPrice || request.quantity > stop.quantity) {
+        boolean moves = stopPrice != stop.stopPrice || request.trail != stop.trail || request.trailBps != stop.trailBps;
+        if (request.price != stop.price || moves || request.quantity > stop.quantity) {
             if (request.outcome == Outcome.STALE) {
                 return Outcome.STALE;
             } else if (needed - held > effect.locked) {
                 return Outcome.SHORT_LOCK;
-            } else if (Stops.isReached(stop.side, stopPrice, trading.lastPrice)) {
+            } else if (!stop.trails() && Stops.isReached(stop.side, stopPrice, trading.lastPrice)) {
                 return Outcome.WOULD_TRIGGER;
             }
             stops.remove(stop);
             stop.stopPrice = stopPrice;
+            stop.trail = request.trail;
+            stop.trailBps = request.trailBps;
+            if (stop.trails()) {
+                stop.trailFrom(trading.lastPrice);
+            }
             stops.add(stop);
         }
         stop.price = request.price;
@@ -549,7 +560,7 @@ final class Rules {
 
     private void waiting(Request request, Stop stop) {
         Event waiting = expect.event(Event.Kind.RESTING, request, stop.account, stop.id);
-        waiting.stopPrice = stop.stopPrice;
+        waiting.stopPrice = stop.toldStopPrice();
         reports.expected(waiting.terms(stop.side, stop.price, stop.quantity));
     }
 }

@@ -11,7 +11,14 @@ final class Stop {
     private final long maxSpend;
     long price;
     long quantity;
+    /** For one that trails: as it stands. Before the pair's first trade that is out of every trade's reach. */
     long stopPrice;
+
+    long trail;
+    long trailBps;
+
+    /** For one that trails: the best trade since it arrived, or the last before. Zero while there is none. */
+    long bestPrice;
 
     /** Rises with each stop that begins to wait. */
     long age;
@@ -35,6 +42,32 @@ final class Stop {
         price = order.price;
         quantity = order.quantity;
         stopPrice = order.stopPrice;
+        trail = order.trail;
+        trailBps = order.trailBps;
+    }
+
+    boolean trails() {
+        return trail != 0 || trailBps != 0;
+    }
+
+    /** Whether one that trails must follow a trade at this price. */
+    boolean isBetter(long tradePrice) {
+        return bestPrice == 0 || (side == Side.SELL ? tradePrice > bestPrice : tradePrice < bestPrice);
+    }
+
+    /** The stop price is rounded away from the market. */
+    void trailFrom(long tradePrice) {
+        bestPrice = tradePrice;
+        long share = bestPrice / Money.BPS * trailBps + Math.ceilDiv(bestPrice % Money.BPS * trailBps, Money.BPS);
+        long distance = bestPrice == 0 ? Long.MAX_VALUE : trail + share;
+        stopPrice = side == Side.SELL
+                ? Math.max(0, bestPrice - distance)
+                : bestPrice + Math.min(distance, Long.MAX_VALUE - bestPrice);
+    }
+
+    /** Reports and lists give none for one that trails. */
+    long toldStopPrice() {
+        return trails() ? 0 : stopPrice;
     }
 
     long lock(Pair pair) {

@@ -8,6 +8,7 @@ import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.NavigableSet;
 import java.util.SequencedSet;
+import java.util.Set;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
@@ -24,6 +25,7 @@ final class Stops {
             Comparator.<Stop>comparingLong(stop -> -stop.stopPrice).thenComparingLong(stop -> stop.age));
     private final SequencedSet<Stop> queue = new LinkedHashSet<>();
     private final Map<Name, Oco> ocos = new HashMap<>();
+    private final Set<Stop> trailing = new LinkedHashSet<>();
     private long ages;
 
     Stops(Pair pair, Workspace workspace) {
@@ -77,6 +79,9 @@ final class Stops {
         stop.age = ++ages;
         open.put(new Name(stop.account, stop.id), stop);
         waiting(stop.side).add(stop);
+        if (stop.trails()) {
+            trailing.add(stop);
+        }
         if (stop.origin.expiresAt != 0) {
             workspace.hold(stop.origin.sentTick);
         }
@@ -85,6 +90,7 @@ final class Stops {
     void remove(Stop stop) {
         open.remove(new Name(stop.account, stop.id));
         waiting(stop.side).remove(stop);
+        trailing.remove(stop);
         if (queue.remove(stop)) {
             workspace.release(stop.possibleTick);
         }
@@ -94,6 +100,9 @@ final class Stops {
     }
 
     void traded(long price, Request cause) {
+        if (!trailing.isEmpty()) {
+            follow(price);
+        }
         queueReached(buys, price, cause);
         queueReached(sells, price, cause);
     }
@@ -111,9 +120,20 @@ final class Stops {
         }
     }
 
+    private void follow(long price) {
+        for (Stop stop : trailing) {
+            if (stop.isBetter(price)) {
+                waiting(stop.side).remove(stop);
+                stop.trailFrom(price);
+                waiting(stop.side).add(stop);
+            }
+        }
+    }
+
     private void queueReached(NavigableSet<Stop> waiting, long price, Request cause) {
         while (!waiting.isEmpty() && isReached(waiting.first().side, waiting.first().stopPrice, price)) {
             Stop stop = waiting.removeFirst();
+            trailing.remove(stop);
             stop.possibleTick = Math.max(cause.sentTick, stop.origin.sentTick);
             stop.possibleMicros = cause.sentMicros;
             workspace.hold(stop.possibleTick);

@@ -112,6 +112,10 @@ final class Script {
                 history.nextIsOco(n(2), n(3));
                 play(line.split(" ", 5)[4], history);
             }
+            case "trail" -> {
+                history.nextTrails(n(1), n(2));
+                play(line.split(" ", 4)[3], history);
+            }
             case "triggered" -> history.triggered(n(1), n(2), i(3), n(4));
             case "cancel" -> history.sentCancel(n(1), n(2), i(3), n(4));
             case "replace" -> history.sentReplace(n(1), n(2), i(3), n(4), n(5), n(6));

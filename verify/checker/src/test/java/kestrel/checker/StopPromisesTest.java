@@ -7,6 +7,7 @@ import java.util.stream.Stream;
 import kestrel.checker.PromisesTest.Fault;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /** A trade at 100 triggers two buy stops. The first of them trades at 102, which triggers a third. */
@@ -111,6 +112,45 @@ class StopPromisesTest {
         assertThat(check(HISTORY.substring(0, HISTORY.indexOf("triggered 1 3"))).examples())
                 .extracting(Violation::promise)
                 .containsExactly(Promise.STOPS);
+    }
+
+    /** Trades at 101 and 99 put a stop of 1% at 99.99, which is rounded down. */
+    @ParameterizedTest
+    @CsvSource({"0 100, true", "2 0, true", "3 0, false", "0 199, false"})
+    void aTrailingStopEntersOnceATradeIsFarEnoughFromTheBest(String trail, boolean isRight) {
+        Verdict verdict = check("""
+                funded 1 1 1
+                funded 2 1 2
+                funded 3 0 200
+                trail %s market 1 1 0 SELL 1 0
+                accepted 1 1 0 0 1
+                resting 1 1 0 1 SELL 0 1
+                limit 3 1 0 BUY GTC 101 1
+                accepted 3 1 0 0 101
+                resting 3 1 0 2 BUY 101 1
+                limit 3 2 0 BUY GTC 99 1
+                accepted 3 2 0 0 99
+                resting 3 2 0 3 BUY 99 1
+                limit 2 1 0 SELL GTC 99 2
+                accepted 2 1 0 0 2
+                fill 2 1 0 4 SELL 101 1 1 TAKER 0
+                fill 2 1 0 4 SELL 99 1 2 TAKER 0
+                done 2 1 0 4 FILLED
+                fill 3 1 0 4 BUY 101 1 1 MAKER 0
+                done 3 1 0 4 FILLED
+                fill 3 2 0 4 BUY 99 1 2 MAKER 0
+                done 3 2 0 4 FILLED
+                triggered 1 1 0 5
+                done 1 1 0 5 EXPIRED
+                balance 1 1 1 1 0
+                balance 2 0 200 200 0
+                balance 3 1 2 2 0
+                trade 0 1 3 1 2 1 101 1 0 0
+                trade 0 2 3 2 2 1 99 1 0 0
+                """.formatted(trail));
+
+        assertThat(verdict.counts().containsKey(Promise.STOPS)).isNotEqualTo(isRight);
+        assertThat(verdict.examples().isEmpty()).isEqualTo(isRight);
     }
 
     private static Verdict check(String history) {

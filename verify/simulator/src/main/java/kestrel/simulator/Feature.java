@@ -23,6 +23,8 @@ public enum Feature {
     AMOUNTS,
     /** Traders place and replace {@code oco}s. */
     OCO,
+    /** Traders place and replace trailing stops. */
+    TRAILS,
     /** Healthy leaders are deposed many times a second. */
     WRONG_ELECTIONS;
 

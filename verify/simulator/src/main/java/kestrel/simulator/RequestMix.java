@@ -42,6 +42,7 @@ final class RequestMix {
     private final boolean quotes;
     private final boolean stops;
     private final boolean ocos;
+    private final boolean trails;
     private final boolean amounts;
     private final boolean limitsValue;
     private long lastId;
@@ -51,6 +52,7 @@ final class RequestMix {
         quotes = controls.has(Feature.QUOTES);
         stops = controls.has(Feature.STOPS);
         ocos = controls.has(Feature.OCO);
+        trails = controls.has(Feature.TRAILS);
         amounts = controls.has(Feature.AMOUNTS);
         limitsValue = controls.has(Feature.TERMS);
         this.random = random;
@@ -70,6 +72,9 @@ final class RequestMix {
 
     Request next() {
         Request request = draw();
+        if (trails && request.isPriced() && random.nextInt(4) == 0) {
+            return withTrail(request);
+        }
         if (ocos && request.isPriced() && !request.market && request.tif == TimeInForce.GTC && random.nextBoolean()) {
             return request.action == Action.NEW ? asOco(request) : withPricesOfOco(request);
         }
@@ -82,6 +87,16 @@ final class RequestMix {
             targets.add(new Order(request.account, request.clientOrderId, request.pair));
         }
         return request.withStop(price());
+    }
+
+    /** There are so few trails that a replace often has its order's. */
+    private Request withTrail(Request request) {
+        if (request.action == Action.NEW) {
+            long maxSpend = request.side == Side.BUY ? MIDDLE_TICKS * lots() : 0;
+            request.market(request.account, request.clientOrderId, request.pair, request.side, lots(), maxSpend);
+        }
+        request.price = 0;
+        return random.nextBoolean() ? request.withTrail(random.nextInt(2, 5)) : request.withTrailBps(250);
     }
 
     /** Its stop price is mostly on the side that it must be on. */

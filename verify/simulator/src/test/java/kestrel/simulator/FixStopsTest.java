@@ -77,6 +77,18 @@ class FixStopsTest extends FixScene {
         firm.send(buy("c", 1, 3, 5) + "|9007=Y|99=12").expectOnly("150=8|58=bad_amount");
     }
 
+    @Test
+    void aTrailingStopHasItsOffsetInItsReportsAndItsStatus() {
+        String stop = buy("a", 1, 1, 5).replace("|40=2", "|40=3").replace("|44=5", "") + "|152=50";
+        firm.send(stop + "|18=a|211=2").expectOnly("150=0|40=3|211=2|836=0|636=N");
+        String moved = replace("b", "a", 1, "5").replace("|40=2", "|40=3").replace("|44=5", "");
+        firm.send(moved + "|211=150|836=1").expectOnly("150=5|40=3|211=150|836=1");
+        firm.send(cancel("c", "b", 1)).expectOnly("150=4|40=3|211=150|836=1");
+
+        firm.send(status("a")).expectOnly("150=I|39=4|40=3|211=150|836=1");
+        firm.send(buy("d", 1, 1, 5) + "|211=2").expectOnly("35=3|371=211");
+    }
+
     private static String buyStop(String id, long stopPrice) {
         return buy(id, 1, 1, 5).replace("|40=2", "|40=4") + "|99=" + stopPrice;
     }

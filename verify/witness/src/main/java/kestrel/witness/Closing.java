@@ -87,7 +87,7 @@ public final class Closing {
             state.openLevel(order.account(), order.clientOrderId(), order.pair(), level);
             return;
         }
-        if (order.state().stopPrice() != 0) {
+        if (!order.state().conditions().isNone()) {
             Level terms = new Level(Terms.of(order.side()), order.price(), order.quantity());
             state.openStop(
                     order.account(),

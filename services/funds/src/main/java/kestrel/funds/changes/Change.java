@@ -163,7 +163,7 @@ public enum Change {
     BALANCE_CHARGED(3),
     /** Session store, the length up to which room is kept for it. */
     TAPE_CLAIMED(2),
-    /** Order, its stop price or zero once it is triggered, and the limit with which it enters or zero. */
+    /** Order, its {@link kestrel.protocol.Conditions#trigger} or zero once it is triggered, and the limit with which it enters or zero. */
     STOP_SET(3),
     /** Shard, account, asset, units (signed): what a maker gets as a rebate, or the fee account pays. */
     REBATED(4),

@@ -349,10 +349,10 @@ public final class Recorder {
         state.orderChanges.noteFill(order, timeMicros, tradeSeq, maker, price, lots, fee);
     }
 
-    public void setStop(int order, long stopPrice, long limit) {
-        Change.STOP_SET.start(body).varint(order).varint(stopPrice).varint(limit);
+    public void setStop(int order, long trigger, long limit) {
+        Change.STOP_SET.start(body).varint(order).varint(trigger).varint(limit);
         finder.onChanging(order);
-        state.conditions.setStop(order, stopPrice, limit);
+        state.conditions.setStop(order, trigger, limit);
     }
 
     public void rename(int order, Label label) {

@@ -132,7 +132,7 @@ public final class OrderChanges {
                 total,
                 filled,
                 state.conditions.of(order).waits()
-                        ? state.conditions.of(order).stopPrice()
+                        ? state.conditions.of(order).trigger()
                         : state.tracked.filledValue(order));
     }
 

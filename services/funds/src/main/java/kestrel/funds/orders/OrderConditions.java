@@ -11,7 +11,7 @@ import kestrel.state.RecordTable;
 /** The {@link Conditions} of the {@link Orders} that have yet to be triggered. No other order ever looks here on its way. */
 public final class OrderConditions {
     // As the order was accepted, or as its shard last confirmed them.
-    private static final int STOP_PRICE = 0;
+    private static final int TRIGGER = 0;
     private static final int IS_OCO = 1;
     private static final int STOP_LIMIT_PRICE = 2;
     private static final int MAX_SPEND = 3;
@@ -29,31 +29,27 @@ public final class OrderConditions {
 
     public Conditions of(int order) {
         int row = find(order);
-        return row == NONE
-                ? Conditions.NONE
-                : new Conditions(
-                        rows.get(row, STOP_PRICE),
-                        rows.get(row, IS_OCO) != 0,
-                        rows.get(row, STOP_LIMIT_PRICE),
-                        rows.get(row, MAX_SPEND));
+        return rows.get(row, IS_OCO) == 0
+                ? Conditions.ofStop(rows.get(row, TRIGGER))
+                : Conditions.ofOco(rows.get(row, TRIGGER), rows.get(row, STOP_LIMIT_PRICE), rows.get(row, MAX_SPEND));
     }
 
     public void add(int order, Conditions conditions) {
         int row = rows.insert(orders.account(order), orders.clientOrderId(order));
-        rows.set(row, STOP_PRICE, conditions.stopPrice());
+        rows.set(row, TRIGGER, conditions.trigger());
         rows.set(row, IS_OCO, conditions.isOco() ? 1 : 0);
         rows.set(row, STOP_LIMIT_PRICE, conditions.stopLimitPrice());
         rows.set(row, MAX_SPEND, conditions.maxSpend());
     }
 
-    /** As a replace has left them. With no stop price the order has been triggered, and is an ordinary one with that limit. */
-    public void setStop(int order, long stopPrice, long limit) {
+    /** As a replace has left them. With no {@link Conditions#trigger} the order has been triggered, and is an ordinary one with that limit. */
+    public void setStop(int order, long trigger, long limit) {
         int row = find(order);
-        if (stopPrice == 0) {
+        if (trigger == 0) {
             rows.remove(row);
             orders.setPrice(order, limit);
         } else {
-            rows.set(row, STOP_PRICE, stopPrice);
+            rows.set(row, TRIGGER, trigger);
             rows.set(row, STOP_LIMIT_PRICE, limit);
         }
     }
@@ -92,11 +88,8 @@ public final class OrderConditions {
     private Conditions asked(int order) {
         Conditions confirmed = of(order);
         return orders.hasReplacesInFlight(order)
-                ? new Conditions(
-                        confirmed.stopPrice(),
-                        true,
-                        rows.get(find(order), ASKED_STOP_LIMIT_PRICE),
-                        confirmed.maxSpend())
+                ? Conditions.ofOco(
+                        confirmed.stopPrice(), rows.get(find(order), ASKED_STOP_LIMIT_PRICE), confirmed.maxSpend())
                 : confirmed;
     }
 

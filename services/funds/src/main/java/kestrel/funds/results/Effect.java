@@ -20,7 +20,7 @@ public final class Effect {
         LADDER,
         /** An account and an asset, whose limit the shard has set. */
         VALUE_LIMIT,
-        /** An order, and as units its stop price, or zero once it is triggered; then the limit with which it enters. */
+        /** An order, and as units its {@link kestrel.protocol.Conditions#trigger}, or zero once it is triggered; then the limit with which it enters. */
         STOP_PRICE,
         /** An asset and units, of another partition's account's fee. */
         FEE,

@@ -314,15 +314,18 @@ public final class EffectWriter implements FeedbackReducer {
 
     private void onResting() {
         OrderState order = results.states.requester;
-        if (order != null && order.stopPrice() != 0 && results.request.action == Action.REPLACE) {
-            onStop(results.request, order.stopPrice(), order.conditions().stopLimitPrice());
+        if (order != null && !order.conditions().isNone() && results.request.action == Action.REPLACE) {
+            onStop(
+                    results.request,
+                    order.conditions().trigger(),
+                    order.conditions().stopLimitPrice());
         }
         onRelease(results.account, results.clientOrderId, results.released);
     }
 
-    private void onStop(Request request, long stopPrice, long limit) {
+    private void onStop(Request request, long trigger, long limit) {
         if (owns(request.account)) {
-            int effect = write(Kind.STOP_PRICE, 0, request.account, request.order(), stopPrice);
+            int effect = write(Kind.STOP_PRICE, 0, request.account, request.order(), trigger);
             Effect.endTail(out.i64(limit), effect);
         }
     }

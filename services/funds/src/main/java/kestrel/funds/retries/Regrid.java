@@ -33,6 +33,9 @@ final class Regrid {
             if (terms.stopPrice() != 0) {
                 request.withStop(ticks(terms.stopPrice(), from, to));
             }
+            if (terms.trail() != 0) {
+                request.withTrail(ticks(terms.trail(), from, to));
+            }
             if (terms.stopLimitPrice() != 0) {
                 request.withStopLimit(ticks(terms.stopLimitPrice(), from, to));
             }

@@ -72,6 +72,9 @@ public final class Header {
     /** Where an {@code oco} has its stop limit price, and then the most that it may spend. Other orders end before. */
     public static final int OCO = STOP_PRICE + 1;
 
+    /** Where a trailing stop has its trail in ticks, and then in basis points. Other orders end before. */
+    public static final int TRAIL = OCO + 2;
+
     /** Where every record has its tick and, if it has one, its account. */
     public static final int TICK = 1;
 

@@ -43,6 +43,8 @@ public final class Recorder implements History {
     private boolean nextIsOco;
     private long nextStopLimitPrice;
     private long nextOcoMaxSpend;
+    private long nextTrail;
+    private long nextTrailBps;
     private long nextRebate;
 
     public Recorder(Sink[] stages, AtomicLong clock, int recordsPerTick) {
@@ -102,6 +104,12 @@ public final class Recorder implements History {
         nextIsOco = true;
         nextStopLimitPrice = stopLimitPrice;
         nextOcoMaxSpend = maxSpend;
+    }
+
+    @Override
+    public void nextTrails(long ticks, long bps) {
+        nextTrail = ticks;
+        nextTrailBps = bps;
     }
 
     @Override
@@ -365,13 +373,17 @@ public final class Recorder implements History {
         put(account, id, price, quantity);
         words[6] = extra;
         int length = Header.OPTIONS;
-        if (hasOptions || clockMicros != 0 || nextStopPrice != 0 || nextIsOco) {
+        if (hasOptions || clockMicros != 0 || nextStopPrice != 0 || nextIsOco || (nextTrail | nextTrailBps) != 0) {
             putOptions();
             words[Header.STOP_PRICE] = nextStopPrice;
             words[Header.OCO] = nextStopLimitPrice;
             words[Header.OCO + 1] = nextOcoMaxSpend;
             length = nextIsOco ? Header.OCO + 2 : Header.STOP_PRICE + (nextStopPrice == 0 ? 0 : 1);
+            words[Header.TRAIL] = nextTrail;
+            words[Header.TRAIL + 1] = nextTrailBps;
+            length = (nextTrail | nextTrailBps) != 0 ? Header.TRAIL + 2 : length;
             nextIsOco = false;
+            nextTrails(0, 0);
             nextStopPrice = 0;
         }
         send(pair, Header.of(Header.SENT, length, pair, action.ordinal(), side.ordinal()));

@@ -221,6 +221,32 @@ class StopsTest {
         }
     }
 
+    @Test
+    void aTrailingStopIsListedWithItsTrailAndFollowsTheMarket() throws InterruptedException {
+        Socket own = web.stream("accounts=" + broker);
+        String sell = "'side':'sell','type':'stop_market','quantity':'1',";
+        own.send(body(broker, "'op':'new'," + sell + "'trail':'0.5'"));
+        own.awaitReport("{'event':'waiting','type':'stop_market','trail':'0.5'}");
+        order(broker, sell + "'trail_bps':2000");
+        for (String bad : List.of(
+                "'trail':'1','trail_bps':5", "'trail':'1','stop_price':'5'", "'trail_bps':10000", "'trail':'0'")) {
+            web.post("/v1/orders", body(broker, sell + bad)).is(422, "{'reason':'bad_price'}");
+        }
+        web.post("/v1/orders", body(broker, "'side':'sell','type':'market','quantity':'1','trail':'1'"))
+                .is(422, "{'reason':'bad_price'}");
+        assertThat(command("orders --stop-prices --account " + broker))
+                .contains(",sell,,1,,stop_market,,0.5,", ",sell,,1,,stop_market,,,2000");
+
+        tradeAt("12");
+        tradeAt("11.5");
+
+        own.awaitReport("{'event':'triggered','pair_seq':9}");
+        own.reports.forEach(report -> schemas.check(report, "Report"));
+        assertThat(schemas.check(web.get("/v1/orders?account=" + broker).body(), "Orders")
+                        .findValuesAsString("trail_bps"))
+                .containsExactly("2000");
+    }
+
     private List<String> depthAt(long seq) throws InterruptedException {
         String depth = "/v1/depth?pair=" + pair.name();
         TestVenue.await(() -> web.get(depth).body().path("seq").asLong() == seq);

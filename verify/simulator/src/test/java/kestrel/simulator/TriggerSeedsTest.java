@@ -7,24 +7,22 @@ import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Tag;
-import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 @Tag("slow")
-class OcoSeedsTest {
+class TriggerSeedsTest {
     private static final int RUNS = 6;
 
-    @Test
-    void theCheckerPassesRunsInWhichOcosEnterAgain() {
+    @ParameterizedTest
+    @EnumSource(names = {"OCO", "TRAILS"})
+    void theCheckerPassesRunsInWhichSuchOrdersAreTriggered(Feature kind) {
         AtomicLong entered = new AtomicLong();
         Run.Trace trace = new Run.Trace(line -> entered.addAndGet(line.contains("< triggered") ? 1 : 0), true);
         List<Result> results = LongStream.rangeClosed(1, RUNS)
                 .parallel()
-                .mapToObj(seed -> Run.with(
-                        seed % 2 == 0 ? Set.of(Feature.OCO) : Set.of(Feature.OCO, Feature.AUCTIONS),
-                        seed,
-                        0,
-                        false,
-                        trace))
+                .mapToObj(seed ->
+                        Run.with(seed % 2 == 0 ? Set.of(kind) : Set.of(kind, Feature.AUCTIONS), seed, 0, false, trace))
                 .toList();
 
         assertThat(results).allSatisfy(result -> assertThat(result.failure()).isEmpty());

@@ -52,6 +52,19 @@ class SteadinessTest {
     }
 
     @Test
+    void anUnsteadyLeaderDoesNotYieldToAFollowerThatWasLatelyDegraded() {
+        Machine patient = followers.getFirst();
+        Runnable cure = floor.inflict(DegradationKind.SLOW_DISK, patient);
+        floor.within(Duration.ofSeconds(5), () -> patient.degradation() != null);
+        cure.run();
+
+        stall(() -> List.of(first, followers.getLast()), 14);
+
+        assertThat(patient.degradation()).isNull();
+        assertThat(floor.elections()).isEqualTo(electionsBefore);
+    }
+
+    @Test
     void machinesThatAllStallAlikeKeepTheirLeader() {
         stall(floor::members, 14);
 

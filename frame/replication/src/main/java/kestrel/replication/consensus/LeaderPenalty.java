@@ -29,14 +29,14 @@ public record LeaderPenalty(boolean degraded, boolean cold, long stallNanos, lon
         if (cold != other.cold) {
             return cold;
         }
-        if (stallsMoreThan(other) || other.stallsMoreThan(this)) {
-            return stallsMoreThan(other);
+        if (stallsMoreThan(other, STALL_MARGIN_NANOS) || other.stallsMoreThan(this, STALL_MARGIN_NANOS)) {
+            return stallsMoreThan(other, STALL_MARGIN_NANOS);
         }
         return other.workNanos > 0 && workNanos > SLOWER_TIMES * other.workNanos;
     }
 
-    public boolean stallsMoreThan(LeaderPenalty other) {
-        return other.stallNanos != UNKNOWN && stallNanos > 2 * other.stallNanos + STALL_MARGIN_NANOS;
+    public boolean stallsMoreThan(LeaderPenalty other, long marginNanos) {
+        return other.stallNanos != UNKNOWN && stallNanos > 2 * other.stallNanos + marginNanos;
     }
 
     /** The fields that release 0.6.0 reads in the middle of a message. {@link #writeRest} must end that message. */

@@ -23,6 +23,12 @@ final class LeaderPlacement {
     private static final long FIRST_UNSTEADY_TENURE_NANOS = 10_000_000_000L;
     private static final long LONGEST_UNSTEADY_TENURE_NANOS = 64 * FIRST_UNSTEADY_TENURE_NANOS;
 
+    /** Of stalls in a bad second. Under load a hand-over costs about as much, and may have other leads moved to balance the zones. */
+    private static final long WORTH_A_HAND_OVER_NANOS = 40_000_000;
+
+    /** A machine that was degraded this recently is likely to be so again, once it has a leader's load. */
+    private static final long RELAPSE_NANOS = 60_000_000_000L;
+
     private record Rival(String name, Fitness fitness, LeaderPenalty penalty, boolean hearsThird, long heardAt) {}
 
     private final Group group;
@@ -30,6 +36,7 @@ final class LeaderPlacement {
     private final Probes probes;
     private final DegradationRule rule;
     private final Map<String, Rival> rivals = new TreeMap<>();
+    private final Map<String, Long> trustedFrom = new TreeMap<>();
     private final Suspicion suspicion = new Suspicion();
     private final HandOverBackoff backoff = new HandOverBackoff();
     private long ledTerm;
@@ -55,6 +62,9 @@ final class LeaderPlacement {
                 penalty = penalty.readRest(message);
                 cause = message.hasRemaining() ? Degradation.read(message) : null;
                 group.penalties[group.indexOf(from)] = penalty;
+                if (penalty.degraded()) {
+                    trustedFrom.put(from.peer(), nowNanos + RELAPSE_NANOS);
+                }
                 rivals.put(from.peer(), new Rival(from.peer(), fitness, penalty, hearsThird, nowNanos));
             } else {
                 rivals.remove(from.peer());
@@ -124,7 +134,9 @@ final class LeaderPlacement {
 
     private void yieldToSteadier(Fitness own, long nowNanos) {
         List<String> steadier = rivals.values().stream()
-                .filter(rival -> !rival.penalty.cold() && group.penalty.stallsMoreThan(rival.penalty))
+                .filter(rival -> !rival.penalty.cold()
+                        && group.penalty.stallsMoreThan(rival.penalty, WORTH_A_HAND_OVER_NANOS)
+                        && nowNanos >= trustedFrom.getOrDefault(rival.name, Long.MIN_VALUE))
                 .map(Rival::name)
                 .toList();
         if (!steadier.isEmpty() && yieldTo(steadier, own, nowNanos)) {

@@ -26,6 +26,7 @@ import kestrel.protocol.Outcome;
 import kestrel.protocol.Pair;
 import kestrel.protocol.PublicIds;
 import kestrel.protocol.Side;
+import kestrel.protocol.TextIds;
 import kestrel.protocol.Words;
 import org.jspecify.annotations.Nullable;
 
@@ -65,6 +66,15 @@ final class Execution {
 
     /** Added to the stored side when the order's {@link Conditions} follow its numbers. */
     private static final int HAS_CONDITIONS = 8;
+
+    /** Added to the side of a short report in place of the order's id, which {@link #firstName} gives. */
+    private static final int ID_OF_NAME = 16;
+
+    /** Likewise, in place of two zeros: the filled lots, and their value or a stop price. */
+    private static final int UNFILLED = 32;
+
+    /** Likewise, in place of the {@link #usualReason}. */
+    private static final int FOR_USUAL_REASON = 64;
 
     /** Short reports store their reasons as differences from this. */
     private static final String USUAL_REASON = "cancelled";
@@ -206,13 +216,17 @@ final class Execution {
 
     /** With a baseline, in the form of a {@link SessionStoreRecord#SHORT_EXECUTION}. */
     void write(Encoder out, long madeMillis, @Nullable Baseline baseline) {
+        int leftOut = baseline == null ? 0 : derivable();
         out.u8(timeMicros == 0 ? type : type | TIMED)
                 .u8(firstTrade == 0 ? status : status | TRADED)
-                .varint(account)
-                .varint(orderId)
-                .varint(pair)
+                .varint(account);
+        if (baseline == null) {
+            out.varint(orderId);
+        }
+        out.varint(pair)
                 .varint(pairSeq)
                 .u8(side.ordinal()
+                        | leftOut
                         | (hasPublicId ? HAS_PUBLIC_ID : 0)
                         | (keptPublicId == 0 ? 0 : KEPT_PLACE)
                         | (order.conditions().needOwnRecord() ? HAS_CONDITIONS : 0));
@@ -229,12 +243,20 @@ final class Execution {
             out.varint(firstTrade);
         }
         writeText(order.label(), baseline == null ? null : baseline.label(), out);
-        out.varint(order.price()).varint(order.total()).varint(order.filled()).varint(order.valueOrStopPrice());
+        out.varint(order.price()).varint(order.total());
+        if ((leftOut & UNFILLED) == 0) {
+            out.varint(order.filled()).varint(order.valueOrStopPrice());
+        }
         if (order.conditions().needOwnRecord()) {
             order.conditions().write(out);
         }
         writeText(origClOrdId, baseline == null ? null : order.label(), out);
-        writeText(reason, baseline == null ? null : USUAL_REASON, out);
+        if (baseline != null && (leftOut & ID_OF_NAME) == 0) {
+            out.varint(orderId);
+        }
+        if ((leftOut & FOR_USUAL_REASON) == 0) {
+            writeText(reason, baseline == null ? null : USUAL_REASON, out);
+        }
         switch (type) {
             case ExecTypeValues.New, ExecTypeValues.Replaced, ExecTypeValues.Canceled -> out.varint(locked);
             case ExecTypeValues.Trade, ExecTypeValues.TradeCancel -> writeTrade(out);
@@ -243,6 +265,22 @@ final class Execution {
             default -> {}
         }
         out.u8(flags | (level ? LEVEL : 0));
+    }
+
+    /** The flags of what a short report can leave out. */
+    private int derivable() {
+        return (TextIds.of(firstName()) == orderId ? ID_OF_NAME : 0)
+                | ((order.filled() | order.valueOrStopPrice()) == 0 ? UNFILLED : 0)
+                | (reason.equals(usualReason()) ? FOR_USUAL_REASON : 0);
+    }
+
+    /** The earliest ClOrdID that the report has. Unless the order was replaced before, its id is this one's. */
+    private String firstName() {
+        return origClOrdId.isEmpty() ? order.label() : origClOrdId;
+    }
+
+    private String usualReason() {
+        return type == ExecTypeValues.Canceled ? USUAL_REASON : "";
     }
 
     private static void writeText(String text, @Nullable String like, Encoder out) {
@@ -268,7 +306,7 @@ final class Execution {
         int storedStatus = in.u8();
         status = (char) (storedStatus & ~TRADED);
         account = in.varint();
-        orderId = in.varint();
+        orderId = baseline == null ? in.varint() : 0;
         pair = in.count();
         pairSeq = in.varint();
         int storedSide = in.u8();
@@ -279,12 +317,19 @@ final class Execution {
         tradeTimeMicros = type == ExecTypeValues.TradeCancel ? in.varint() : timeMicros;
         firstTrade = (storedStatus & TRADED) == 0 ? 0 : in.varint();
         String label = readText(baseline == null ? null : baseline.label(), in);
-        order = OrderState.stored(label, in.varint(), in.varint(), in.varint(), in.varint());
+        boolean isUnfilled = (storedSide & UNFILLED) != 0;
+        order = OrderState.stored(
+                label, in.varint(), in.varint(), isUnfilled ? 0 : in.varint(), isUnfilled ? 0 : in.varint());
         if ((storedSide & HAS_CONDITIONS) != 0) {
             order = order.with(Conditions.read(in));
         }
         origClOrdId = readText(baseline == null ? null : label, in);
-        reason = readText(baseline == null ? null : USUAL_REASON, in);
+        if (baseline != null) {
+            orderId = (storedSide & ID_OF_NAME) != 0 ? TextIds.of(firstName()) : in.varint();
+        }
+        reason = (storedSide & FOR_USUAL_REASON) != 0
+                ? usualReason()
+                : readText(baseline == null ? null : USUAL_REASON, in);
         switch (type) {
             case ExecTypeValues.New, ExecTypeValues.Replaced, ExecTypeValues.Canceled -> locked = in.varint();
             case ExecTypeValues.Trade, ExecTypeValues.TradeCancel -> {

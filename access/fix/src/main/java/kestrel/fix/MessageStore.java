@@ -370,6 +370,7 @@ final class MessageStore {
             Baseline next = new Baseline(seq, madeMillis, report.order.label());
             next.write(sessionStore.begin(SessionStoreRecord.BASELINE));
             sessionStore.finish();
+            sessionStore.shortenLengths();
             useBaseline(next);
         }
         long position = sessionStore.end();

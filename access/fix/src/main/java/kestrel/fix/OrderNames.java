@@ -86,13 +86,18 @@ final class OrderNames {
 
     private final SessionStore sessionStore;
     private final LongSupplier nextSeq;
+
+    /** Whether the session store's last report is of an order, so that a record need not name it. */
+    private final OrderTest isReported;
+
     private final RecordTable rows;
     private final Queue pending = new Queue();
     private final Queue retired = new Queue();
     private int aliases;
     private boolean hasWideIds;
 
-    OrderNames(SessionStore sessionStore, LongSupplier nextSeq, Memory memory) {
+    OrderNames(SessionStore sessionStore, LongSupplier nextSeq, OrderTest isReported, Memory memory) {
+        this.isReported = isReported;
         this.sessionStore = sessionStore;
         this.nextSeq = nextSeq;
         rows = memory.newTable(FIELDS);
@@ -174,13 +179,42 @@ final class OrderNames {
 
     /** The id must be neither an alias nor an order's. */
     void putAlias(long account, long id, long order) {
-        logAlias(loadAlias(account, id, order));
-        remove(account, id);
+        if (isReported.test(account, order)) {
+            sessionStore.writeNumber(SessionStoreRecord.REPORTED_ALIAS, id);
+            loadNewAlias(account, id, order);
+        } else {
+            logAlias(loadAlias(account, id, order));
+            remove(account, id);
+        }
+    }
+
+    /** As {@link #putAlias}, but writes nothing. */
+    void loadNewAlias(long account, long id, long order) {
+        int row = loadAlias(account, id, order);
+        if (rows.get(row, TRANSIENT_OF) != NO_ORDER) {
+            dropTransient(row);
+        }
+    }
+
+    /** As {@link #retireAlias}, but writes nothing. */
+    void loadRetiredAlias(long account, long id, long order, long retiredSeq) {
+        dropAlias(account, id);
+        putTransient(account, id, order, retiredSeq);
     }
 
     /** Does nothing unless the id is this order's alias. */
     void retireAlias(long account, long id, long order) {
-        if (aliasOf(account, id) == order) {
+        if (aliasOf(account, id) != order) {
+            return;
+        }
+        if (isReported.test(account, order)) {
+            sessionStore
+                    .begin(SessionStoreRecord.REPORTED_ALIAS_RETIRED)
+                    .varint(id)
+                    .varint(nextSeq.getAsLong());
+            sessionStore.finish();
+            loadRetiredAlias(account, id, order, nextSeq.getAsLong());
+        } else {
             dropAlias(account, id);
             sessionStore.begin(SessionStoreRecord.ROW_GONE).varint(account).varint(id);
             sessionStore.finish();

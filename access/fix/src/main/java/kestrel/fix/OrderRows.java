@@ -131,7 +131,7 @@ abstract sealed class OrderRows permits OrderTable {
         this.sessionStore = sessionStore;
         Memory memory = new Memory();
         rows = memory.newTable(FIELDS);
-        names = new OrderNames(sessionStore, nextSeq, memory);
+        names = new OrderNames(sessionStore, nextSeq, this::isReported, memory);
         memory.salt(salt);
     }
 
@@ -312,6 +312,9 @@ abstract sealed class OrderRows permits OrderTable {
                 setTerms(row, reported.pair, reported.side, reported.order, in.varint(), in.varint());
             }
             case REPORTED_ROW_GONE -> loadGone(reported.account, reported.orderId);
+            case REPORTED_ALIAS -> names.loadNewAlias(reported.account, in.varint(), reported.orderId);
+            case REPORTED_ALIAS_RETIRED ->
+                names.loadRetiredAlias(reported.account, in.varint(), reported.orderId, in.varint());
             case ORDER_SENT ->
                 loadSent(in.varint(), in.varint(), in.hasRemaining() ? RequestOptions.readLabel(in) : "");
             case SHORT_ORDER_SENT -> {

@@ -16,8 +16,8 @@ import kestrel.state.Invariant;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The gateway's copy of a session's store, and the writing of its end to funds. A record is its kind, two bytes of
- * length, and its fields. Records become durable a <em>block</em> at a time: all that was written between two seals.
+ * The gateway's copy of a session's store, and the writing of its end to funds. A record is its kind, the
+ * length of its fields, and those. Records become durable a <em>block</em> at a time: all that was written between two seals.
  * A few are on their way at once, so that a report waits for one commit and not also for the rest of the one before.
  */
 final class SessionStore {
@@ -25,7 +25,11 @@ final class SessionStore {
     static final long MAX_BYTES = SessionStoreCall.MAX_TAPE_BYTES / 4 * 3;
 
     private static final SessionStoreRecord[] KINDS = SessionStoreRecord.values();
-    private static final int LENGTH_BYTES = 2;
+
+    /** Above a record's kind, its first byte says how many bytes its length lacks of two. Release 0.6.0 reads only zero there. */
+    private static final int SPARED_SHIFT = 6;
+
+    private static final int MAX_LENGTH_BYTES = 2;
 
     private static final int SPARE_BYTES = 4096;
     private static final int MAX_PIECES_IN_FLIGHT = 32;
@@ -82,7 +86,11 @@ final class SessionStore {
     private long carried;
 
     private long neededBytes;
-    private int recordAt;
+
+    /** Where the length of the open record goes, and how many bytes are kept for it. */
+    private int lengthAt;
+
+    private int lengthBytes = MAX_LENGTH_BYTES;
     private SessionStoreReply.@Nullable Appended latest;
 
     private SessionStore(SessionContext context, RemoteSessionStore remote) {
@@ -220,17 +228,31 @@ final class SessionStore {
         return sealed < end();
     }
 
+    /** From now on a length takes only the bytes that it needs, which is for the rules of 0.7.0. */
+    void shortenLengths() {
+        lengthBytes = 1;
+    }
+
     /** Starts a record, whose fields go to the encoder. */
     Encoder begin(SessionStoreRecord kind) {
-        recordAt = bytes.code(kind).reserve(LENGTH_BYTES);
+        lengthAt = bytes.code(kind).reserve(lengthBytes);
         return bytes;
     }
 
     void finish() {
-        int length = bytes.size() - recordAt - LENGTH_BYTES;
+        int length = bytes.size() - lengthAt - lengthBytes;
         Invariant.check(length <= Character.MAX_VALUE, "a record's length fits in two bytes");
-        bytes.array()[recordAt] = (byte) length;
-        bytes.array()[recordAt + 1] = (byte) (length >> Byte.SIZE);
+        int needed = lengthBytes == MAX_LENGTH_BYTES || length > 0xFF ? MAX_LENGTH_BYTES : Math.min(length, 1);
+        if (needed > lengthBytes) {
+            bytes.reserve(1);
+            System.arraycopy(bytes.array(), lengthAt + lengthBytes, bytes.array(), lengthAt + needed, length);
+        }
+        bytes.rewind(lengthAt + needed + length);
+        byte[] array = bytes.array();
+        array[lengthAt - 1] |= (byte) ((MAX_LENGTH_BYTES - needed) << SPARED_SHIFT);
+        for (int i = 0; i < needed; i++) {
+            array[lengthAt + i] = (byte) (length >> (i * Byte.SIZE));
+        }
     }
 
     /** A whole record, of one field. */
@@ -246,7 +268,7 @@ final class SessionStore {
     }
 
     SessionStoreRecord kindAt(long position) {
-        return KINDS[bytes.array()[(int) (position - base)]];
+        return KINDS[bytes.array()[(int) (position - base)] & ((1 << SPARED_SHIFT) - 1)];
     }
 
     /** Points {@code fields} at the record's, until the next write, and returns the next record's position. */
@@ -255,9 +277,11 @@ final class SessionStore {
             return position + 1;
         }
         int at = (int) (position - base) + 1;
-        int length = (bytes.array()[at] & 0xFF) | (bytes.array()[at + 1] & 0xFF) << Byte.SIZE;
-        fields.wrap(bytes.array(), at + LENGTH_BYTES, length);
-        return position + 1 + LENGTH_BYTES + length;
+        byte[] array = bytes.array();
+        int used = MAX_LENGTH_BYTES - ((array[at - 1] & 0xFF) >> SPARED_SHIFT);
+        int length = (used > 0 ? array[at] & 0xFF : 0) | (used > 1 ? (array[at + 1] & 0xFF) << Byte.SIZE : 0);
+        fields.wrap(array, at + used, length);
+        return position + 1 + used + length;
     }
 
     /** Returns the end, which is then a position that the session store can be trimmed to. */

@@ -53,7 +53,11 @@ enum SessionStoreRecord {
     /** As {@link #ROW}, for the order as the last report showed it. It has only the fields that a report lacks. */
     REPORTED_ROW,
     /** As {@link #ROW_GONE}, for the order of the last report. */
-    REPORTED_ROW_GONE;
+    REPORTED_ROW_GONE,
+    /** An id that has become the alias of the order of the last report, and is no transient name. */
+    REPORTED_ALIAS,
+    /** An id that was that order's alias, and the number at which it is retired. */
+    REPORTED_ALIAS_RETIRED;
 
     boolean isMessage() {
         return this == SESSION_MESSAGE || this == NOTICE || this == EXECUTION;

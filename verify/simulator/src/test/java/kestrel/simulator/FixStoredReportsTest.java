@@ -12,6 +12,7 @@ import java.util.UUID;
 import java.util.function.IntFunction;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Named;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -66,6 +67,36 @@ class FixStoredReportsTest extends FixScene {
                         .filter(report -> ScriptedFirm.has(report, "150=4"))
                         .map(report -> report.get(11) + " filled " + report.get(14)))
                 .containsExactlyInAnyOrderElementsOf(open);
+    }
+
+    @Test
+    void recordsOnEitherSideOfTheLongestShortLengthAreResentAsTheyWere() {
+        List<Map<Integer, String>> reports =
+                new ArrayList<>(ann.send(buy("open", 1, 10, 10)).sync());
+        for (int length = 200; length < 270; length++) {
+            reports.addAll(
+                    ann.send("35=H|11=open|1=1|790=" + "s".repeat(length)).sync());
+        }
+
+        ann.logOn(1, "").send("35=2|7=1|16=0");
+
+        assertThat(ann.sync().stream().map(FixStoredReportsTest::contents))
+                .hasSize(71)
+                .containsExactlyElementsOf(
+                        reports.stream().map(FixStoredReportsTest::contents).toList());
+    }
+
+    @Test
+    void anotherGatewayKnowsAnOrderByItsPresentNameAndByThoseThatItHasJustLost() {
+        ann.send(buy("first", 1, 10, 10)).send(replace("second", "first", 1, "11"));
+        ann.send(replace("third", "second", 1, "12")).sync();
+
+        ann.logOn(1, "");
+
+        ann.send(buy("third", 1, 10, 10)).expectOnly("150=8|58=duplicate_id");
+        ann.send(replace("fourth", "second", 1, "13")).expectOnly("150=5|41=third|44=13");
+        ann.logOn(0, "");
+        ann.send(cancel("end", "fourth", 1)).expectOnly("150=4|41=fourth");
     }
 
     private static Map<Integer, String> contents(Map<Integer, String> message) {

@@ -5,8 +5,10 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import kestrel.checker.Promise;
+import kestrel.checker.Table;
 import kestrel.checker.Violations;
 import kestrel.checker.recording.Header;
+import org.agrona.collections.Int2IntHashMap;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
@@ -19,6 +21,9 @@ public final class BalanceRead extends Question {
     public static final int ROW_WORDS = 4;
 
     private static final int MAX_EFFECTS_TO_COMBINE = 7;
+
+    /** The row of an asset that the answer leaves out. */
+    private static final int UNREAD = -ROW_WORDS;
 
     /** One figure of the answer: what was read, what was certain, and how far the effects in flight could move it. */
     private static final class Figure {
@@ -47,7 +52,7 @@ public final class BalanceRead extends Question {
         final Figure available = new Figure();
         boolean checked;
 
-        /** Null for an asset that was neither read nor held at the start, whose zeros are within any bounds. */
+        /** Null for an asset that was read just as it was certain at the start. */
         @Nullable
         Swing certainAtStart;
     }
@@ -82,18 +87,34 @@ public final class BalanceRead extends Question {
 
     @Override
     void start(Balances balances, OrderIds ids, InFlightEffects doubts) {
+        Int2IntHashMap rowOfAsset = new Int2IntHashMap(rows.length / 2 + 1, 0.65f, UNREAD);
         for (int row = 0; row < rows.length; row += ROW_WORDS) {
-            Holding holding = holding((int) rows[row]);
-            holding.checked = true;
-            holding.total.read = rows[row + 1];
-            holding.available.read = rows[row + 2];
+            rowOfAsset.put((int) rows[row], row);
         }
+        Table held = balances.rows;
         balances.forEachRowOf(account, row -> {
-            Holding holding = holding((int) balances.rows.number(row));
-            holding.total.certain = balances.rows.get(row, Balances.TOTAL);
-            holding.available.certain = balances.rows.get(row, Balances.AVAILABLE);
+            int asset = (int) held.number(row);
+            keepIfItDiffers(
+                    asset,
+                    rowOfAsset.remove(asset),
+                    held.get(row, Balances.TOTAL),
+                    held.get(row, Balances.AVAILABLE),
+                    doubts);
         });
-        holdings.forEachInt((asset, holding) -> holding.certainAtStart = doubts.certain.soFar(asset));
+        rowOfAsset.forEachInt((asset, row) -> keepIfItDiffers(asset, row, 0, 0, doubts));
+    }
+
+    /** What was read just as it was certain is within any bounds. A maker has thousands of such assets, so they get no object. */
+    private void keepIfItDiffers(int asset, int row, long total, long available, InFlightEffects doubts) {
+        long readTotal = row == UNREAD ? 0 : rows[row + 1];
+        long readAvailable = row == UNREAD ? 0 : rows[row + 2];
+        if (readTotal != total || readAvailable != available || (total | available) < 0) {
+            Holding holding = asRead(row);
+            holding.total.certain = total;
+            holding.available.certain = available;
+            holding.certainAtStart = doubts.certain.soFar(asset);
+            holdings.put(asset, holding);
+        }
     }
 
     @Override
@@ -190,9 +211,25 @@ public final class BalanceRead extends Question {
     private Holding holding(int asset) {
         Holding holding = holdings.get(asset);
         if (holding == null) {
-            holding = new Holding();
-            holding.checked = allAssets;
+            int row = rows.length - ROW_WORDS;
+            while (row != UNREAD && rows[row] != asset) {
+                row -= ROW_WORDS;
+            }
+            holding = asRead(row);
             holdings.put(asset, holding);
+        }
+        return holding;
+    }
+
+    /** An asset of which exactly what was read is certain. */
+    private Holding asRead(int row) {
+        Holding holding = new Holding();
+        holding.checked = allAssets || row != UNREAD;
+        if (row != UNREAD) {
+            holding.total.read = rows[row + 1];
+            holding.total.certain = rows[row + 1];
+            holding.available.read = rows[row + 2];
+            holding.available.certain = rows[row + 2];
         }
         return holding;
     }

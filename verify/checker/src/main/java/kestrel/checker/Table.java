@@ -33,30 +33,16 @@ public final class Table {
     }
 
     public int find(long account, long number) {
-        int row = guess(account, number);
+        int row = buckets[(int) mix(account, number) & (buckets.length - 1)];
         while (row != NONE && (number(row) != number || account(row) != account)) {
             row = (int) get(row, LINK);
         }
         return row;
     }
 
-    /** Reads the bucket of a key, and returns the likeliest row to have it. See {@link #fetch}. */
-    public int guess(long account, long number) {
-        return buckets[(int) mix(account, number) & (buckets.length - 1)];
-    }
-
-    /**
-     * Brings a row into the processor's cache, and returns a number that the caller must keep, lest the read be compiled away. A loop
-     * of such reads has no branch on what they find, so their misses overlap.
-     */
-    public long fetch(int row) {
-        return size == 0 ? 0 : get(row, ACCOUNT) + get(row, width - OWN_WORDS - 1);
-    }
-
     /** Adds a row of zeros. */
     public int add(long account, long number) {
-        // Each row of a chain costs a cache miss, so half of the buckets stay empty.
-        if (++size > buckets.length / 2) {
+        if (++size > buckets.length) {
             grow();
         }
         int row = allocate();

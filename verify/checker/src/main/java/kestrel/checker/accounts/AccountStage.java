@@ -57,7 +57,6 @@ public final class AccountStage implements Sink {
     private final OrderIds ids = new OrderIds();
     private final Pool<Effect> pool = new Pool<>(Effect::new);
     private final Schedule schedule;
-    private final Prefetch prefetch;
     /** A member of the ring of each account's effects that are possible but not certain. */
     private final Long2ObjectHashMap<Effect> uncertain = new Long2ObjectHashMap<>(1024, 0.4f);
 
@@ -75,7 +74,6 @@ public final class AccountStage implements Sink {
         this.room = room;
         backlog = new Backlog(room.spanTicks);
         schedule = new Schedule(room.spanTicks);
-        prefetch = new Prefetch(schedule, balances.rows, ids.rows, room.spanTicks);
     }
 
     public static int indexOf(long account, int stages) {
@@ -143,7 +141,6 @@ public final class AccountStage implements Sink {
     private void sweepOneTick() {
         schedule.turnTo(now);
         backlog.take(now, unpacked);
-        prefetch.before(now);
         while (!toStart.isEmpty() && toStart.element().startTick <= now) {
             start(toStart.remove());
         }

@@ -9,7 +9,7 @@ final class OrderIds {
     private static final int SURE_SINCE = 1;
     private static final long MAYBE = 1L << Integer.SIZE;
 
-    final Table rows = new Table(2);
+    private final Table ids = new Table(2);
 
     void possible(Effect effect) {
         if (effect.isOrder) {
@@ -22,14 +22,14 @@ final class OrderIds {
 
     /** Returns whether the request's id named another order all the way from its sending to its acceptance. */
     boolean certain(Effect effect) {
-        int row = effect.id == 0 ? Table.NONE : rows.find(effect.account, effect.id);
+        int row = effect.id == 0 ? Table.NONE : ids.find(effect.account, effect.id);
         if (row == Table.NONE) {
             return false;
         }
-        boolean taken = (int) rows.get(row, COUNTS) > 0 && rows.get(row, SURE_SINCE) < effect.possibleTick;
+        boolean taken = (int) ids.get(row, COUNTS) > 0 && ids.get(row, SURE_SINCE) < effect.possibleTick;
         if (effect.rests) {
-            rows.add(row, COUNTS, 1);
-            rows.set(row, SURE_SINCE, effect.certainTick);
+            ids.add(row, COUNTS, 1);
+            ids.set(row, SURE_SINCE, effect.certainTick);
         }
         return taken;
     }
@@ -43,14 +43,14 @@ final class OrderIds {
     }
 
     boolean mayBeOpen(long account, long id) {
-        return rows.find(account, id) != Table.NONE;
+        return ids.find(account, id) != Table.NONE;
     }
 
     private void change(long account, long id, long amount) {
-        int row = rows.findOrAdd(account, id);
-        rows.add(row, COUNTS, amount);
-        if (rows.get(row, COUNTS) == 0) {
-            rows.remove(row);
+        int row = ids.findOrAdd(account, id);
+        ids.add(row, COUNTS, amount);
+        if (ids.get(row, COUNTS) == 0) {
+            ids.remove(row);
         }
     }
 }

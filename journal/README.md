@@ -102,7 +102,7 @@ Why Kestrel is as it is: each problem, the options tried, and the wrong guesses.
 
 | Entry | Question |
 |---|---|
-| [The checker](checker.md), [checking from outside](outside-check.md) | How are clients' records judged? |
+| [The checker](checker.md), [spreading it over machines](spread-checker.md), [checking from outside](outside-check.md) | How are clients' records judged? |
 | [Judging fee classes, firms and relisting](judging-terms.md) | How are terms checked that change while orders are on their way? |
 | [Judging quotes](judging-quotes.md) | How are ladders and the makers' protection checked? |
 | [Rolling upgrades](rolling-upgrades.md), [changing credentials](changing-credentials.md) | How is an upgrade tested before its release exists, and what else changes with no stop? |

@@ -75,7 +75,7 @@ gives each thread's processor time, here on a crowded host:
 
 **Wrong guess:** that the merger stops near 2 million a second. That came from 0.5 µs measured at a low rate. The plan was to derive ticks from the clocks, so that each pair thread could merge for itself, on any machine.
 But the account stage visits every tick, and a tick as coarse as the clocks' error would excuse a read that follows its fill at once. With twice the room that is needed, it was not built.
-These figures are from a synthetic history. A run of ten minutes on separate machines has yet to be made.
+These figures are from a synthetic history. Real traffic cost twice as much, so the merger has since given way to [a check on several machines](spread-checker.md), and `merged` has gone with it.
 
 ## Bugs found
 

@@ -248,6 +248,7 @@ final class Taker {
     private void sweep(Pair pair, Request request, boolean watchesExpiries) {
         Side side = request.side;
         int fetched = SweepPrefetch.UNFETCHED;
+        int tradesBefore = trades;
         for (int met = 0; openLots > 0; met++) {
             int front = books.front(pair.id(), side.opposite(), limit);
             if (front == NONE) {
@@ -265,9 +266,8 @@ final class Taker {
                 endOrder(request, Outcome.PRICE_COLLAR);
                 return;
             }
-            // A firm's order may so far have ended only other accounts' orders, and no piece ends before its own first
-            // event.
-            if (budget.isEnoughForOne(met) && (firm == 0 || trades > 0)) {
+            // A firm's order may so far have ended only other accounts' orders. Its own reports must show each piece.
+            if (budget.mayEndPiece(met) && (firm == 0 || trades > tradesBefore)) {
                 cutShort = true;
                 return;
             }

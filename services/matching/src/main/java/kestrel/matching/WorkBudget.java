@@ -62,6 +62,11 @@ public final class WorkBudget {
         return reaches(makers, tradesPerEntry);
     }
 
+    /** The same, for one that may go on past that: its pieces are then still multiples of the usual one. */
+    boolean mayEndPiece(int makers) {
+        return isEnoughForOne(makers) && makers % tradesPerEntry == 0;
+    }
+
     /** Whether so many orders were looked at in vain that the key's rate should pay. */
     boolean isChargeable(int visits) {
         return reaches(visits, CHARGED_VISITS);

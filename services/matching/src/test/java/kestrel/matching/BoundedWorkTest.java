@@ -11,6 +11,7 @@ import java.util.function.LongFunction;
 import kestrel.protocol.Decoder;
 import kestrel.protocol.Encoder;
 import kestrel.protocol.LaneRecord;
+import kestrel.protocol.OrderField;
 import kestrel.protocol.Outcome;
 import kestrel.protocol.Pair;
 import kestrel.protocol.PairState;
@@ -281,6 +282,24 @@ class BoundedWorkTest {
         assertThat(expired).isEqualTo(30_000);
         assertThat(trades).isZero();
         assertThat(mostEventsInEntry).isLessThan(12_000);
+    }
+
+    /** Its owner could otherwise not tell in which piece it expired, and so whether it had ended the firm's other order. */
+    @Test
+    void noPieceOfAnOrderOnlyEndsOrdersOfItsFirmsOtherAccounts() {
+        memory = new Memory();
+        shard = new MatchingMachine(memory, 1);
+        start();
+        send(bid(12), order(3, BUY, TimeInForce.GTC, 11, 1).with(OrderField.FIRM, 1), bid(10), bid(9));
+        micros = EXPIRY_MICROS - 10;
+        microsBetweenEntries = 5;
+
+        send(sell(TimeInForce.GTC, 5)
+                .with(CANCEL_MAKER.withExpiry(EXPIRY_MICROS))
+                .with(OrderField.FIRM, 1));
+
+        assertThat(outcomes).containsExactly(Outcome.EXPIRED);
+        assertThat(trades).isEqualTo(2);
     }
 
     private void start() {

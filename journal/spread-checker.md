@@ -66,4 +66,4 @@ Each was run in network namespaces, with two generators, two checkers and 2,000 
 - **The checker is about three times its least cost.** A request in flight is an object of four cache lines, found through a hash map for each of its records, and each pair's state is some twenty objects. Flat rows would mean rewriting the rules, whose plainness is what makes them worth trusting.
 - **Ten makers send most requests, and an account cannot be divided.** Of three account stages the busiest had 42% of the work.
 - **Memory follows what is in flight.** A balance takes about 80 bytes, so 20 million accounts take 8 GB among the checkers. If one generator hears nothing while the others trade on, their requests wait behind its missing `pair_seq`s, at about 550 bytes each (*estimated*). Two checkers hold some 15 s of that at the full rate.
-- **Neither 20 million accounts nor ten minutes were run here.**
+- **The full size was not run here:** at most 500,000 a second, 4 million accounts and 70 s. So the sizes in the manual are scaled from processor time and memory. Runs at 2 and 4 million a second were spoilt by a host that lost 40% of its time to others.

@@ -54,8 +54,7 @@ final class Feedback {
 
     private long sampleStamp;
 
-    Feedback(Group group, Wiring wiring, AppliedState state, long lastStamp) {
-
+    Feedback(Group group, Wiring wiring, FeedbackPlan plan, AppliedState state, long lastStamp) {
         reducer = state.machine.newReducer();
         logged = new FeedbackCursors(state.feedback.toList());
         partition = group.partition;
@@ -63,7 +62,7 @@ final class Feedback {
         whole = reducer.needsWholeEntries();
         this.wiring = wiring;
         listing = wiring.venue().ownership();
-        List<Wiring.Input> inputs = wiring.feedback(partition, whole);
+        List<Wiring.Input> inputs = plan.inputs(wiring, whole);
         streams = new Upstream[inputs.size()];
         watermarks = new long[inputs.size()];
         loggedStamp = lastStamp;

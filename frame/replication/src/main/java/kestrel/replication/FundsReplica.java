@@ -56,10 +56,10 @@ public final class FundsReplica extends Replica<Sequencer> {
     private final VenuePlanner planner;
     private final VenuePublisher publisher;
     private final FundsTakeover takeover;
+    private final FeedbackPlan feedbackPlan;
     private final NewPartitionMember newcomer;
     private final @Nullable PromotionNotice promotionNotice;
 
-    private long dialledVersion = -1;
     private @Nullable Venue consumersOf;
     private @Nullable List<String> consumers;
     private @Nullable ArchiveScope archiveScope;
@@ -82,6 +82,7 @@ public final class FundsReplica extends Replica<Sequencer> {
                 () -> log == null ? 0 : Stamp.micros(log.lastStamp()),
                 group::skewMicros);
         orderWatch = new OrderWatch(group, leaders);
+        feedbackPlan = new FeedbackPlan(group);
         splitSteps = new SplitSteps(group, leaders);
         pins = new PinKeeper(group, () -> consumersOf = null);
         courier = new WitnessCourier(host.mesh(), site);
@@ -176,7 +177,10 @@ public final class FundsReplica extends Replica<Sequencer> {
             promotionNotice.step(nowNanos);
         }
         tendSplit(nowNanos);
-        dialTwins();
+        Venue venue = leaders.venue();
+        if (venue != null && role() instanceof Follower) {
+            feedbackPlan.prepare(venue);
+        }
         if (role() instanceof Leader(Mandate mandate, Sequencer sequencer)) {
             reconfigure(mandate, sequencer, nowNanos);
             witnessHandOver.step(nowNanos);
@@ -312,17 +316,6 @@ public final class FundsReplica extends Replica<Sequencer> {
         return lease.status(speaks ? SiteStatus.Part.LEADS : SiteStatus.Part.VOTES);
     }
 
-    /** A new leader follows every shard and the ledger, and should not have to connect to them first, or to load the code for it. */
-    private void dialTwins() {
-        Venue venue = leaders.venue();
-        if (venue != null && venue.version() != dialledVersion && role() instanceof Follower) {
-            dialledVersion = venue.version();
-            new Wiring(group.host.mesh().spec(), venue)
-                    .feedback(group.partition, true)
-                    .forEach(input -> input.copies().forEach(group.host.mesh()::link));
-        }
-    }
-
     private void tendSplit(long nowNanos) {
         Venue venue = leaders.venue();
         Split split = venue == null ? null : venue.placement().pendingSplit();
@@ -408,6 +401,6 @@ public final class FundsReplica extends Replica<Sequencer> {
     }
 
     private Sequencer newSequencer(Mandate mandate) {
-        return new Sequencer(group, mandate, healing.health, courier, orderWatch, leaders, clock);
+        return new Sequencer(group, mandate, healing.health, courier, orderWatch, leaders, clock, feedbackPlan);
     }
 }

@@ -129,7 +129,8 @@ final class Sequencer implements LogAuthor {
             WitnessCourier courier,
             OrderWatch orderWatch,
             Leaders leaders,
-            VenueClock clock) {
+            VenueClock clock,
+            FeedbackPlan feedbackPlan) {
         this.group = group;
         leader = mandate.leader();
         log = mandate.log();
@@ -150,7 +151,7 @@ final class Sequencer implements LogAuthor {
         maxUndoBytes = group.host.tuning().get(Setting.UNDO_BYTES);
         inbox = new Inbox(group.host.tuning().get(Setting.CANCEL_BACKLOG_BYTES));
         lastStamp = log.lastStamp();
-        feedback = new Feedback(group, wiring, state, lastStamp);
+        feedback = new Feedback(group, wiring, feedbackPlan, state, lastStamp);
         decider = new Decider(
                 group.partition,
                 state,

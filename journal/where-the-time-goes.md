@@ -55,3 +55,5 @@ Healthy members called themselves sick for 2.5 s, because their links to the los
 ## Which layout?
 
 The second question, again written first: **on the quieter of the machines to be had, which division of 120 cores among partitions, gateways and matching gives the lowest latency at 2 million a second, and keeps the rate without a zone?**
+
+The third: **do clients that wait longer before they move end the collapse below, and what do the cuts cost then?**

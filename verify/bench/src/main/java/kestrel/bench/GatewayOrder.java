@@ -4,27 +4,28 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 
-/** The order in which a client lists the gateways, as docs/partitions.md advises firms to. */
+/** Which gateways a client lists, and in what order, as docs/partitions.md advises firms to. */
 final class GatewayOrder {
     private GatewayOrder() {}
 
     /**
-     * Where the gateways divide among the partitions, a partition's own come first. Neighbours in the cluster file lie in
-     * different zones, and the clients of one gateway differ in their second, so that its loss doubles no other's load.
+     * Where each partition can have two gateways or more, its clients list only those. Neighbours in the cluster file lie in
+     * different zones, and the clients of one gateway differ in their second, so that they spread when it is lost.
      *
      * @param client its partition, plus a multiple of the number of partitions
      */
     static <T> List<T> of(List<T> gateways, int partitions, int client) {
         List<T> order = new ArrayList<>(gateways);
-        if (partitions == 1 || gateways.size() % partitions != 0) {
+        int each = gateways.size() / partitions;
+        if (partitions == 1 || each < 2 || gateways.size() % partitions != 0) {
             Collections.rotate(order, -client);
             return order;
         }
-        int each = gateways.size() / partitions;
+        int first = client % partitions * each;
         int inPartition = client / partitions;
-        Collections.rotate(order, -(client % partitions) * each);
-        Collections.rotate(order.subList(0, each), -inPartition);
-        Collections.rotate(order.subList(1, each), -(inPartition / each));
-        return order;
+        List<T> own = order.subList(first, first + each);
+        Collections.rotate(own, -inPartition);
+        Collections.rotate(own.subList(1, each), -(inPartition / each));
+        return own;
     }
 }

@@ -30,6 +30,7 @@ import kestrel.cluster.SitesView;
 import kestrel.pipeline.health.ProcessStatus;
 import kestrel.pipeline.spec.ProcessSpec;
 import kestrel.pipeline.spec.Role;
+import kestrel.platform.Address;
 import kestrel.protocol.Listing;
 import kestrel.protocol.client.Accounts;
 import kestrel.protocol.ledger.LedgerTrade;
@@ -158,10 +159,13 @@ public final class Target {
     }
 
     public ClientOptions clientOptions(Credential key, int index) {
-        return folder().clientOptions(
-                        key,
-                        GatewayOrder.of(folder().gateways(), folder().spec().partitions(), index),
-                        standby == null ? List.of() : standby().folder().gateways());
+        List<Address> otherSite =
+                standby == null ? List.of() : gatewaysOf(standby().folder(), index);
+        return folder().clientOptions(key, gatewaysOf(folder(), index), otherSite);
+    }
+
+    private static List<Address> gatewaysOf(ClusterFolder site, int client) {
+        return GatewayOrder.of(site.gateways(), site.spec().partitions(), client);
     }
 
     /** From now on only clients of this release are served, so that one's tools read the ledger and audit. */

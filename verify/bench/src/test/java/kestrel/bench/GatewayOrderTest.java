@@ -17,7 +17,7 @@ class GatewayOrderTest {
         assertThat(firstTwo)
                 .containsExactlyInAnyOrder(
                         List.of(3, 4), List.of(3, 5), List.of(4, 3), List.of(4, 5), List.of(5, 3), List.of(5, 4));
-        assertThat(GatewayOrder.of(SIX, 2, 1)).containsExactly(3, 4, 5, 0, 1, 2);
+        assertThat(GatewayOrder.of(SIX, 2, 1)).containsExactly(3, 4, 5);
     }
 
     @Test

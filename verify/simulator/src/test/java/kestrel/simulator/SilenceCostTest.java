@@ -136,12 +136,16 @@ class SilenceCostTest {
         Cluster cluster = inThreeZones(partitions);
         await(cluster, cluster::isLive);
         world.runFor(Duration.ofSeconds(4));
+        // Only a new leader outlasts its first such silence, and the first zone may have led from the start.
+        gatherLeaders(cluster, 1);
+        world.runFor(Duration.ofMillis(100));
         gatherLeaders(cluster);
         cluster.machines.stream().filter(Machine::leads).toList().forEach(leader -> {
             leader.host.pause(NOISE);
             world.runFor(NOISE.multipliedBy(2));
         });
         world.runFor(Duration.ofMillis(200));
+        assertThat(cluster.machines).filteredOn(Machine::leads).isSubsetOf(choose(Victim.ZONE, cluster));
         return cluster;
     }
 
@@ -168,13 +172,18 @@ class SilenceCostTest {
     }
 
     private void gatherLeaders(Cluster cluster) {
+        gatherLeaders(cluster, 0);
+    }
+
+    private void gatherLeaders(Cluster cluster, int zone) {
         for (int group : cluster.blueprint.spec().groups()) {
             List<Machine> members = cluster.holders(ServiceNames.funds(group));
-            Encoder successor = new Encoder().text(members.getFirst().name());
+            Machine chosen = members.get(zone);
+            Encoder successor = new Encoder().text(chosen.name());
             cluster.watcher.post(() -> members.stream()
-                    .skip(1)
+                    .filter(other -> !other.equals(chosen))
                     .forEach(other -> cluster.inspector.call(other.name(), MessageType.HAND_OVER, successor, _ -> {})));
-            await(cluster, members.getFirst()::leads);
+            await(cluster, chosen::leads);
         }
     }
 

@@ -55,7 +55,9 @@ public record Tuning(Map<Setting, Long> overrides) {
     }
 
     public long get(Setting setting) {
-        return overrides.getOrDefault(setting, setting.standard);
+        // Loops call this in every turn, so it must not box the default.
+        Long override = overrides.get(setting);
+        return override == null ? setting.standard : override;
     }
 
     /** How long shards' logs are kept. A grace that is shorter than a cursor's age is of no use to clients, and gets no margin. */

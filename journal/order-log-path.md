@@ -3,7 +3,7 @@
 ## The problem
 
 With several partitions a result took 3.5 times the floor's median on small machines. The order log has also come to hold whole batches, which had never been timed.
-**The way is not yet shorter.** This records what it consists of, and which of five changes would be worth building.
+This records what the way consists of, and five trials on one host. [The cadence of batches](batch-cadence.md) goes on from here.
 
 ## The count
 

@@ -15,6 +15,7 @@ final class LogReachability implements Agent {
     private static final long PAUSE_NANOS = 250_000_000;
 
     private static final long ANSWER_LASTS_NANOS = 4 * PAUSE_NANOS;
+    private static final int STEADY_LOOKS = 4;
 
     /** {@code twice} is what the answer before had too, since gateways notice a change at different moments. */
     private record Answer(BitSet last, BitSet twice, long askedNanos) {}
@@ -23,16 +24,21 @@ final class LogReachability implements Agent {
     private final int logs;
     private final Supplier<BitSet> reached;
     private final Map<String, Answer> answers = new HashMap<>();
+    /** By log, in how many looks in a row this gateway was found cut from it. */
+    private final int[] cutLooks;
     /** Never changed once it is here. */
     private volatile BitSet cutFrom = new BitSet();
 
     private boolean outdone;
     private boolean lacked;
+    private long lackedSince;
+    private boolean isAlone;
     private long dueNanos;
 
     LogReachability(Backend backend, int logs, Supplier<BitSet> reached) {
         this.backend = backend;
         this.logs = logs;
+        cutLooks = new int[logs];
         this.reached = reached;
     }
 
@@ -46,6 +52,22 @@ final class LogReachability implements Agent {
         return outdone;
     }
 
+    /**
+     * What the lack of so many shards should count against this gateway. A twin that is slow for all has each gateway lack other
+     * shards from moment to moment, and clients would tour the gateways for the lowest count. So beyond the first, a shard counts
+     * only if another gateway has steadily reached it meanwhile, or if none can be asked.
+     */
+    int weigh(int lackedShards, int shards) {
+        if (lackedShards <= 1 || isAlone) {
+            return lackedShards;
+        }
+        int steadilyCut = 0;
+        for (int shard = 0; shard < shards; shard++) {
+            steadilyCut += cutLooks[shard] == STEADY_LOOKS ? 1 : 0;
+        }
+        return Math.clamp(steadilyCut, 1, lackedShards);
+    }
+
     @Override
     public long step(long nowNanos) {
         if (nowNanos >= dueNanos) {
@@ -55,8 +77,10 @@ final class LogReachability implements Agent {
             if (lacks && lacked) {
                 backend.askOtherGateways((gateway, theirs) -> onAnswer(gateway, theirs, nowNanos));
             }
+            lackedSince = lacked ? lackedSince : nowNanos;
             lacked = lacks;
             answers.values().removeIf(answer -> !lacks || nowNanos - answer.askedNanos > ANSWER_LASTS_NANOS);
+            isAlone = lacks && answers.isEmpty() && nowNanos - lackedSince >= ANSWER_LASTS_NANOS;
             judge(own);
         }
         return dueNanos;
@@ -79,5 +103,8 @@ final class LogReachability implements Agent {
         }
         elsewhere.andNot(own);
         cutFrom = elsewhere;
+        for (int log = 0; log < logs; log++) {
+            cutLooks[log] = elsewhere.get(log) ? Math.min(cutLooks[log] + 1, STEADY_LOOKS) : 0;
+        }
     }
 }

@@ -89,7 +89,7 @@ final class Services implements Agent {
         // No order waits for the last two logs, so clients are spared the search while every gateway lacks them.
         int others = (reach.isCutFrom(ledger() - 1) ? 1 : 0) + (reach.isCutFrom(ledger()) ? 1 : 0);
         return partitions * GatewayMessage.Status.PARTITION_IMPAIRMENT
-                + reports.unreachableShards()
+                + reach.weigh(reports.unreachableShards(), venue.listing().shards())
                 + others
                 + (degraded ? 1 : 0);
     }

@@ -2,6 +2,7 @@ package kestrel.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 /** A gateway that is cut from a log is passed over, unless no other is better. */
@@ -51,6 +52,27 @@ class LogReachabilityTest {
 
         assertThat(rig.gateways).noneMatch(gateway -> gateway.isOutdone() || gateway.isCutFrom(LANE));
         assertThat(user.client.describe()).isEqualTo("connected to gateway-0:1");
+    }
+
+    @Test
+    void clientsDoNotChaseTheLowestCountOfShardsThatComeAndGoEverywhere() {
+        for (int turn = 0; turn < 20; turn++) {
+            rig.backends[turn % 2].lostShards.addAll(List.of(0, 1, 2));
+            rig.backends[1 - turn % 2].lostShards.add(0);
+            rig.backends[1 - turn % 2].lostShards.retainAll(List.of(0));
+            rig.run(700);
+        }
+
+        assertThat(user.client.reconnects()).isZero();
+    }
+
+    @Test
+    void butTheyLeaveAGatewayThatSteadilyLacksMoreThanAnother() {
+        rig.backends[0].lostShards.addAll(List.of(0, 1, 2));
+        rig.backends[1].lostShards.add(0);
+        rig.run(3000);
+
+        assertThat(user.client.describe()).startsWith("connected to gateway-1:1");
     }
 
     @Test

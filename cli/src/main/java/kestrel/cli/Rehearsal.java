@@ -10,6 +10,9 @@ import java.util.Optional;
 import kestrel.bench.Wait;
 import kestrel.cli.input.ListingFiles;
 import kestrel.cli.trial.DemoFiles;
+import kestrel.client.BlockingClient;
+import kestrel.client.Checkpoint;
+import kestrel.client.ClientOptions;
 import kestrel.cluster.Cluster;
 import kestrel.cluster.ClusterFolder;
 import kestrel.cluster.ClusterPlan;
@@ -23,6 +26,7 @@ import kestrel.pipeline.Store;
 import kestrel.pipeline.spec.ServiceNames;
 import kestrel.pipeline.spec.Setting;
 import kestrel.protocol.Listing;
+import kestrel.protocol.client.Accounts;
 import kestrel.runtime.EventLoop;
 import kestrel.runtime.FolderDisk;
 import kestrel.runtime.LoopThread;
@@ -59,7 +63,7 @@ public final class Rehearsal {
 
     private boolean playAll() {
         List<LoopThread> nodes = start();
-        boolean passed = deposit() && send(2 * REQUESTS);
+        boolean passed = deposit() && sendWhileAClientIsAway();
         nodes.forEach(LoopThread::close);
         // Again, for the code that recovers.
         nodes = start();
@@ -112,6 +116,24 @@ public final class Rehearsal {
     private boolean deposit() {
         return run(
                 "deposit", "--file=" + DemoFiles.writeDeposits(path.resolve("deposits.csv"), listing), "--batch=first");
+    }
+
+    /** A gateway first serves a client that resumes when its neighbour fails, and linking that code would add 10 ms to the gap. */
+    private boolean sendWhileAClientIsAway() {
+        Checkpoint left;
+        try (BlockingClient client = BlockingClient.connect(follower(), PATIENCE, _ -> {})) {
+            client.sync();
+            left = client.checkpoint();
+        }
+        boolean passed = send(2 * REQUESTS);
+        try (BlockingClient client = BlockingClient.connect(follower().resume(left), PATIENCE, _ -> {})) {
+            client.sync();
+        }
+        return passed;
+    }
+
+    private ClientOptions follower() {
+        return folder.clientOptions(folder.operator(), 0).accounts(Accounts.all());
     }
 
     private boolean send(int perSecond) {

@@ -45,6 +45,17 @@ The binary protocol has no such limit, and [`chaos fan-out` has shown its crowd 
 Nor a limit of 256 streams of a key on one account, which unreleased work tried. It refuses programs that work today, and leaves the binary protocol's crowds as they are.
 That work showed the bug only with a gateway held to three cores beside 15 busy programs. A profile then had the doors' clients moving between gateways, and slower copying did not help.
 
+**Closed.** The moves were the cause, and [the work on crowds](../crowds.md) removed them: an API's clients reach the loop through memory, a slow gateway sheds few clients at a time, and the clients of a thread share what they hear of it.
+In the staging that showed the bug (three cores, 15 busy loops, `-XX:ActiveProcessorCount=32`), with the builds in turn, the other key's median in ms went from before the crowd to with it:
+
+| | |
+|---|---|
+| 0.6.0 | 11 to 111; 12 to 32 |
+| `cf474bdd`, before the clients shared what they hear | 10 to 10; 12 to 10 |
+| With that | 15 to 13; 11 to 7; 13 to 10 |
+
+The case is now `CrowdTest.thousandsOfFollowersOfOneAccountTakeABoundedShareAndDelayNoOtherKey`, which counts packets and moves in simulated time.
+
 **Cost.** A key with more than 16 connections on one account gets the further copies later: by up to 1 ms for every eight such connections. Through a door it may have 2 million of them a second, or 330,000 on a small machine, where it had 8 million.
 
 **Tests.** `ApiTest.aKeysSurplusConnectionsAreWokenInTurnsAndAnotherKeysAtOnce`, `aApisCopiesCostTheirKeyMore`, and `SubscriptionIndexTest.lookupsSoonStopPassingOverACrowdThatIsElsewhereAndFindOneThatReturns`.

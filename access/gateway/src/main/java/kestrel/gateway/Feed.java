@@ -1,5 +1,6 @@
 package kestrel.gateway;
 
+import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.PriorityQueue;
@@ -15,6 +16,8 @@ import org.jspecify.annotations.Nullable;
  * position with its checksum. So no cursor can cause a gap or a repeat.
  */
 final class Feed {
+    private static final int FEW_SLICES = 32;
+
     final int shard;
     final Backend.ShardStream stream;
     /** Only a live feed has one. */
@@ -26,9 +29,18 @@ final class Feed {
     /** Set on a feed that replays to one subscription. */
     private @Nullable Subscription soleMember;
 
-    /** Of its members alone, while the whole index has a crowd of others for the same accounts. It is dropped when one joins. */
+    /** Of its members alone, while they are few, or the whole index has a crowd of others for the same accounts. It is dropped when one joins. */
     @Nullable
     SubscriptionIndex ownIndex;
+
+    /**
+     * All that have been members of a catch-up feed, while their slices are few. Its lookups then stay in the processor's cache, where
+     * those in a crowd's whole index would take most of its time.
+     */
+    @Nullable
+    List<Subscription> fewMembers;
+
+    private int joinedSlices;
 
     /** How many of others' slices lookups have passed over, since the index that they use last changed. */
     long passedSlices;
@@ -55,6 +67,7 @@ final class Feed {
 
     Feed(int shard, Backend.ShardStream stream, @Nullable Tail tail) {
         this.tail = tail;
+        fewMembers = tail == null ? new ArrayList<>(0) : null;
         this.shard = shard;
         this.stream = stream;
     }
@@ -137,6 +150,11 @@ final class Feed {
         if (joiner.cursor.position(shard) == stream.position() && joiner.cursor.chain(shard) == stream.chain()) {
             joiner.feeds[shard] = this;
             members++;
+            joinedSlices += joiner.accounts.slices().size();
+            fewMembers = joinedSlices > FEW_SLICES ? null : fewMembers;
+            if (fewMembers != null) {
+                fewMembers.add(joiner);
+            }
             useIndex(null);
         } else {
             joiner.sink.onExpired(shard);

@@ -112,6 +112,11 @@ final class SubscriptionIndex {
         matches.considered = 0;
         lookups++;
         feed.concerns(account);
+        if (feed.ownIndex == null && feed.fewMembers != null) {
+            SubscriptionIndex own = new SubscriptionIndex(this);
+            feed.fewMembers.forEach(own::add);
+            feed.useIndex(own);
+        }
         (feed.ownIndex == null ? this : feed.ownIndex).search(account, feed, matches);
         int passed = matches.considered - matches.count;
         if (passed > FEW_SLICES) {

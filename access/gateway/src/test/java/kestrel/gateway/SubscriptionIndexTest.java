@@ -23,7 +23,7 @@ class SubscriptionIndexTest {
     @Test
     void findsWhatAPlainSearchFinds() {
         Random random = new Random(1);
-        Feed feed = new Feed(0, new FakeBackend(new FakeVenue()).openAt(0, 0, 0));
+        Feed feed = liveFeed();
         SubscriptionIndex index = new SubscriptionIndex();
         SubscriptionIndex.Matches matches = new SubscriptionIndex.Matches();
         List<Subscription> open = new ArrayList<>();
@@ -49,7 +49,7 @@ class SubscriptionIndexTest {
 
     @Test
     void findsEachOfACrowdWhoseAccountsDoNotOverlap() {
-        Feed feed = new Feed(0, new FakeBackend(new FakeVenue()).openAt(0, 0, 0));
+        Feed feed = liveFeed();
         SubscriptionIndex index = new SubscriptionIndex();
         SubscriptionIndex.Matches matches = new SubscriptionIndex.Matches();
         List<Subscription> open = new ArrayList<>();
@@ -71,7 +71,7 @@ class SubscriptionIndexTest {
 
     @Test
     void aLookupMeetsNoSliceThatLacksTheAccountAndNoneTwice() {
-        Feed feed = new Feed(0, new FakeBackend(new FakeVenue()).openAt(0, 0, 0));
+        Feed feed = liveFeed();
         SubscriptionIndex index = new SubscriptionIndex();
         Accounts overlapping = LongStream.range(0, Accounts.MAX_SLICES)
                 .mapToObj(last -> Accounts.range(0, 7 + last))
@@ -92,7 +92,7 @@ class SubscriptionIndexTest {
 
     @Test
     void lookupsSoonStopPassingOverACrowdThatIsElsewhereAndFindOneThatReturns() {
-        Feed feed = new Feed(0, new FakeBackend(new FakeVenue()).openAt(0, 0, 0));
+        Feed feed = liveFeed();
         SubscriptionIndex index = new SubscriptionIndex();
         List<Subscription> crowd = Stream.generate(
                         () -> new Subscription(Accounts.all(), new ReportCursor(1), true, UNUSED, new FanOut()))
@@ -110,6 +110,34 @@ class SubscriptionIndexTest {
         feed.join(crowd.getLast());
         index.find(7, feed, matches);
         assertThat(matches.count).isEqualTo(2);
+    }
+
+    @Test
+    void aCatchUpFeedLooksOnlyAmongItsOwnMembersWhileTheyAreFew() {
+        Feed feed = new Feed(0, new FakeBackend(new FakeVenue()).openAt(0, 0, 0));
+        SubscriptionIndex index = new SubscriptionIndex();
+        List<Subscription> crowd = LongStream.range(0, 100)
+                .mapToObj(account -> new Subscription(
+                        Accounts.range(account, account), new ReportCursor(1), true, UNUSED, new FanOut()))
+                .toList();
+        crowd.forEach(index::add);
+        SubscriptionIndex.Matches matches = new SubscriptionIndex.Matches();
+        for (int account = 0; account < crowd.size(); account++) {
+            index.find(account, feed, matches);
+            assertThat(matches.count).isZero();
+            assertThat(account > 16 || matches.considered == 0).isTrue();
+
+            feed.advance(crowd.get(account).cursor);
+            feed.join(crowd.get(account));
+            for (int member = 0; member <= account; member++) {
+                index.find(member, feed, matches);
+                assertThat(Arrays.copyOf(matches.found, matches.count)).containsExactly(crowd.get(member));
+            }
+        }
+    }
+
+    private static Feed liveFeed() {
+        return new Feed(0, new FakeBackend(new FakeVenue()).openAt(0, 0, 0), new Tail(1, 1 << 16, 1));
     }
 
     private static Accounts slice(Random random) {

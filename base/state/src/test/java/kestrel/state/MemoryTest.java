@@ -54,7 +54,7 @@ class MemoryTest {
 
         assertThat(kept.get(kept.find(1, 2), 0)).isEqualTo(3);
         assertThat(added.size()).isZero();
-        assertThat(added.hash(5, 6)).isEqualTo(stored.hash(5, 6));
+        assertThat(added.hash.of(5, 6)).isEqualTo(stored.hash.of(5, 6));
     }
 
     @Test

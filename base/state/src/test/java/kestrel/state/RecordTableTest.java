@@ -218,7 +218,7 @@ class RecordTableTest {
 
     private static List<Key> colliding(RecordTable table) {
         return LongStream.iterate(0, id -> id + 1)
-                .filter(id -> (table.hash(1, id) & 0xFF) == 0)
+                .filter(id -> (table.hash.of(1, id) & 0xFF) == 0)
                 .limit(100)
                 .mapToObj(id -> new Key(1, id))
                 .toList();

@@ -101,6 +101,19 @@ class SilenceCostTest {
     }
 
     @Test
+    void soIsALeaderWhoseZoneFailsAMomentAfterIt() {
+        Cluster cluster = withNoisyLeaders(1);
+        List<Machine> lost = choose(Victim.ZONE, cluster);
+        cluster.cutOff(choose(Victim.LEADER, cluster));
+        world.runFor(Duration.ofMillis(20));
+
+        cluster.cutOff(lost);
+
+        assertThat(world.runUntil(() -> isLedWithout(cluster, lost), Duration.ofMillis(25)))
+                .isTrue();
+    }
+
+    @Test
     void aNoisyLeaderKeepsTheLeadWhileOneOfItsNeighboursAnswers() {
         Cluster cluster = withNoisyLeaders(1);
         Machine leader = choose(Victim.LEADER, cluster).getFirst();

@@ -28,6 +28,21 @@ class ZoneBalanceTest {
         assertThat(within(15, () -> !isEven(cluster))).isFalse();
     }
 
+    @Test
+    void aZoneThatWasAwayForLongGetsNoLeadInItsFirstSeconds() {
+        Cluster cluster = inThreeZones(2);
+        assertThat(within(20, cluster::isLive)).isTrue();
+        List<Machine> zone = cluster.machines.stream()
+                .filter(machine -> machine.isFunds() && machine.process.zone().equals("0"))
+                .toList();
+        zone.forEach(member -> member.host.pause(Duration.ofSeconds(25)));
+        world.runFor(Duration.ofSeconds(25));
+        world.runFor(Duration.ofMillis(10));
+
+        assertThat(within(9, () -> zone.stream().anyMatch(Machine::leads))).isFalse();
+        assertThat(within(20, () -> zone.stream().anyMatch(Machine::leads))).isTrue();
+    }
+
     private boolean within(int seconds, BooleanSupplier condition) {
         for (int left = seconds; left > 0 && !condition.getAsBoolean(); left--) {
             world.runFor(Duration.ofSeconds(1));

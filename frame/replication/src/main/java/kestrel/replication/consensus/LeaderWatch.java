@@ -93,7 +93,7 @@ final class LeaderWatch {
                 onHeard(one, nowNanos);
             }
             one.framesHeard = framesHeard;
-            deadline = Math.min(deadline, one.zone.step(nowNanos));
+            deadline = Math.min(deadline, one.zone.step(one.peer.index() == leader, nowNanos));
             if (!one.detector.isSuspect(nowNanos)) {
                 deadline = Math.min(deadline, one.detector.nextLookNanos());
             }

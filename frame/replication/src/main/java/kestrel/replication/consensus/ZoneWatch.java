@@ -72,8 +72,12 @@ final class ZoneWatch {
         isSuspect = false;
     }
 
-    /** Call it in each turn. Returns when the next is due. */
-    long step(long nowNanos) {
+    /**
+     * Call it in each turn. Returns when the next is due.
+     *
+     * @param isFollowed whether this member still takes the watched one for its leader
+     */
+    long step(boolean isFollowed, long nowNanos) {
         if (nowNanos >= upkeepAt) {
             upkeepAt = nowNanos + UPKEEP_NANOS;
             followSpec();
@@ -88,8 +92,10 @@ final class ZoneWatch {
             return askAt;
         }
         if (!isUnanswered()) {
-            forget();
-            return NEVER;
+            // The machines of a zone seldom all fail in the same millisecond.
+            askedAt = NEVER;
+            askAt = isFollowed ? nowNanos + answerNanos : NEVER;
+            return askAt;
         }
         // A busy neighbour is given long for its echo, so the steadier ones decide.
         isSuspect = neighbours.stream().filter(PeerProbe::isSuspect).count() >= LEAST_NEIGHBOURS

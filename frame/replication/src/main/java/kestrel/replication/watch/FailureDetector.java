@@ -149,7 +149,9 @@ public final class FailureDetector {
             suspicions.clear();
         }
         List<String> successors = balance.successors(
-                consensus.leader() != null && !flooded && venue.placement().pendingSplit() == null, nowNanos);
+                consensus.leader() != null && !flooded && venue.placement().pendingSplit() == null,
+                member -> placement.isWell(member, nowNanos),
+                nowNanos);
         if (!successors.isEmpty()) {
             var _ = placement.yieldTo(successors, fitness, nowNanos);
         }

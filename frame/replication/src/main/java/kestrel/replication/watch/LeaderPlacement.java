@@ -29,6 +29,9 @@ final class LeaderPlacement {
     /** A machine that was degraded this recently is likely to be so again, once it has a leader's load. */
     private static final long RELAPSE_NANOS = 60_000_000_000L;
 
+    /** One that has been away has been idle, and so looks steady. */
+    private static final long RETURN_NANOS = 10_000_000_000L;
+
     private record Rival(String name, Fitness fitness, LeaderPenalty penalty, boolean hearsThird, long heardAt) {}
 
     private final Group group;
@@ -62,8 +65,9 @@ final class LeaderPlacement {
                 penalty = penalty.readRest(message);
                 cause = message.hasRemaining() ? Degradation.read(message) : null;
                 group.penalties[group.indexOf(from)] = penalty;
-                if (penalty.degraded()) {
-                    trustedFrom.put(from.peer(), nowNanos + RELAPSE_NANOS);
+                if (!isWell(from.peer(), nowNanos) || penalty.degraded()) {
+                    long waitNanos = penalty.degraded() ? RELAPSE_NANOS : RETURN_NANOS;
+                    trustedFrom.merge(from.peer(), nowNanos + waitNanos, Math::max);
                 }
                 rivals.put(from.peer(), new Rival(from.peer(), fitness, penalty, hearsThird, nowNanos));
             } else {
@@ -81,8 +85,13 @@ final class LeaderPlacement {
     }
 
     boolean hasWellRival(long nowNanos) {
-        return rivals.values().stream()
-                .anyMatch(rival -> !rival.penalty.degraded() && nowNanos - rival.heardAt < FRESH_NANOS);
+        return rivals.keySet().stream().anyMatch(member -> isWell(member, nowNanos));
+    }
+
+    /** Whether that member has lately said that it could lead, and is not degraded. */
+    boolean isWell(String member, long nowNanos) {
+        Rival rival = rivals.get(member);
+        return rival != null && !rival.penalty.degraded() && nowNanos - rival.heardAt < FRESH_NANOS;
     }
 
     /**

@@ -2,6 +2,7 @@ package kestrel.replication.watch;
 
 import java.util.Collections;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.function.ToIntFunction;
 import java.util.stream.Stream;
 import kestrel.pipeline.mesh.Leaders;
@@ -24,10 +25,12 @@ final class ZoneBalance {
         this.leaders = leaders;
     }
 
-    /** The members to which the lead should pass now, if any. */
-    List<String> successors(boolean leads, long nowNanos) {
+    /** The members to which the lead should pass now, if any. The wait starts only once such a member is well. */
+    List<String> successors(boolean leads, Predicate<String> isWell, long nowNanos) {
         ClusterSpec spec = group.host.mesh().spec();
-        List<String> successors = leads && leaders.partitions() > 1 ? inEmptierZones(spec) : List.of();
+        List<String> successors = leads && leaders.partitions() > 1
+                ? inEmptierZones(spec).stream().filter(isWell).toList()
+                : List.of();
         if (successors.isEmpty()) {
             evenAt = nowNanos;
             return successors;

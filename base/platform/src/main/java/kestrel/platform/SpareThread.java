@@ -12,4 +12,7 @@ public interface SpareThread {
      * @return whether it was awake
      */
     boolean offer(BooleanSupplier work);
+
+    /** Passes a moment for an owner that needs what this thread is doing, and has already waited so many times. */
+    default void await(int waits) {}
 }

@@ -16,6 +16,10 @@ public final class RealSpareThread implements SpareThread, AutoCloseable {
     /** A piece of work takes tens of microseconds. */
     private static final long STALL_NANOS = 500_000;
 
+    /** After this many it has lost its core, and may need its owner's. */
+    private static final int SPINS_BEFORE_SLEEP = 5000;
+
+    private static final long SLEEP_NANOS = 20_000;
     private static final long LOOK_GAP_NANOS = 20_000_000;
     private static final long REST_NANOS = 50_000_000;
 
@@ -50,6 +54,15 @@ public final class RealSpareThread implements SpareThread, AutoCloseable {
             LockSupport.unpark(thread);
         }
         return found == State.HELPING;
+    }
+
+    @Override
+    public void await(int waits) {
+        if (waits < SPINS_BEFORE_SLEEP) {
+            Thread.onSpinWait();
+        } else {
+            LockSupport.parkNanos(SLEEP_NANOS);
+        }
     }
 
     @Override

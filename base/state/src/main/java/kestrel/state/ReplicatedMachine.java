@@ -1,6 +1,7 @@
 package kestrel.state;
 
 import java.util.function.BooleanSupplier;
+import java.util.function.IntConsumer;
 import java.util.function.Predicate;
 import kestrel.protocol.Decoder;
 import kestrel.protocol.Venue;
@@ -16,8 +17,10 @@ public interface ReplicatedMachine extends StateMachine {
     /**
      * From now on the machine offers its {@link SideTasks} to this thread, which may call what it is offered for as long as it likes, or
      * never. It answers whether it is ready to.
+     *
+     * @param await passes a moment while that thread has a task, given how many have passed already
      */
-    default void useSpareThread(Predicate<BooleanSupplier> thread) {}
+    default void useSpareThread(Predicate<BooleanSupplier> thread, IntConsumer await) {}
 
     /** Takes over as leader. The result is used until the member steps down, which it does just after a seal. */
     Leadership lead(LeaderContext context);

@@ -2,8 +2,8 @@ package kestrel.state;
 
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
+import java.util.function.IntConsumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -14,10 +14,6 @@ import org.jspecify.annotations.Nullable;
  */
 public final class SideTasks {
     private static final int CAPACITY = 8;
-    /** A task takes microseconds, so after this many its thread has lost its core. */
-    private static final int SPINS_BEFORE_SLEEP = 5000;
-
-    private static final long SLEEP_NANOS = 20_000;
 
     private final BooleanSupplier runNext = this::runNext;
     private final @Nullable Runnable[] tasks = new Runnable[CAPACITY];
@@ -29,10 +25,12 @@ public final class SideTasks {
     private volatile @Nullable Throwable failure;
 
     private Predicate<BooleanSupplier> spareThread = _ -> false;
+    private IntConsumer awaitSpareThread = _ -> {};
 
     /** See {@link ReplicatedMachine#useSpareThread}. */
-    public void offerTo(Predicate<BooleanSupplier> thread) {
+    public void offerTo(Predicate<BooleanSupplier> thread, IntConsumer await) {
         spareThread = thread;
+        awaitSpareThread = await;
     }
 
     /** Returns whether a spare thread is looking for tasks. If not, one may come soon. */
@@ -52,13 +50,9 @@ public final class SideTasks {
 
     /** Returns once that task has ended. It throws if any task has. */
     public void finish(long ticket) {
-        for (int spins = 0; progress.get() / 2 < ticket && failure == null; ) {
-            if (runNext()) {
-                spins = 0;
-            } else if (spins++ < SPINS_BEFORE_SLEEP) {
-                Thread.onSpinWait();
-            } else {
-                LockSupport.parkNanos(SLEEP_NANOS);
+        for (int waits = 0; progress.get() / 2 < ticket && failure == null; ) {
+            if (!runNext()) {
+                awaitSpareThread.accept(waits++);
             }
         }
         if (failure instanceof RuntimeException thrown) {

@@ -31,12 +31,14 @@ class SideTasksTest {
     void threadsThatRaceRunEachTaskOnceAndInOrder() {
         List<Integer> numbers = IntStream.range(0, 50_000).boxed().toList();
         try (ExecutorService threads = Executors.newFixedThreadPool(2)) {
-            tasks.offerTo(work -> {
-                threads.execute(() -> {
-                    var _ = work.getAsBoolean();
-                });
-                return true;
-            });
+            tasks.offerTo(
+                    work -> {
+                        threads.execute(() -> {
+                            var _ = work.getAsBoolean();
+                        });
+                        return true;
+                    },
+                    _ -> Thread.onSpinWait());
             numbers.forEach(number -> tasks.add(() -> ran.add(number)));
             tasks.finishAll();
             assertThat(ran.equals(numbers)).isTrue();
@@ -45,7 +47,7 @@ class SideTasksTest {
 
     @Test
     void aFailureOnTheSpareThreadIsThrownAtTheMachineAndNothingRunsAfterIt() {
-        tasks.offerTo(BooleanSupplier::getAsBoolean);
+        tasks.offerTo(BooleanSupplier::getAsBoolean, _ -> {});
         tasks.add(() -> Invariant.check(false, "a task holds"));
 
         assertThatThrownBy(() -> tasks.add(() -> ran.add(1))).hasMessageContaining("a task holds");

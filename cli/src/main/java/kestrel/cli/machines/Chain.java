@@ -72,8 +72,8 @@ final class Chain {
         leader = new Leader(venue, conditions.uncommitted());
         if (conditions.hasSpareThread()) {
             SpareThread spareThread = new RealSpareThread("spare", () -> false);
-            leader.machine.useSpareThread(spareThread::offer);
-            follower.useSpareThread(spareThread::offer);
+            leader.machine.useSpareThread(spareThread::offer, spareThread::await);
+            follower.useSpareThread(spareThread::offer, spareThread::await);
         }
         shards = Stream.generate(() -> new MatchingMachine(new Memory()))
                 .limit(shardCount)

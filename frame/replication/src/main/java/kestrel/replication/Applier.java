@@ -58,7 +58,7 @@ final class Applier implements Runnable {
 
     @Override
     public void run() {
-        machine.useSpareThread(spareThread::offer);
+        machine.useSpareThread(spareThread::offer, spareThread::await);
         reader.wrap(entries);
         undoLog.forgetUpTo(commitStamp);
         for (long before = stampBefore; reader.hasRemaining(); ) {

@@ -86,7 +86,7 @@ final class Decider implements LeaderContext {
             var taken = state.feedback.cursor(shard);
             results.advance(shard, taken.position(), taken.chain());
         }
-        machine.useSpareThread(spareThread::offer);
+        machine.useSpareThread(spareThread::offer, spareThread::await);
         leadership = machine.lead(this);
     }
 

@@ -2,6 +2,7 @@ package kestrel.funds;
 
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.IntConsumer;
 import java.util.function.Predicate;
 import kestrel.funds.changes.Change;
 import kestrel.funds.changes.Replayer;
@@ -58,8 +59,8 @@ public final class FundsMachine implements ReplicatedMachine {
     }
 
     @Override
-    public void useSpareThread(Predicate<BooleanSupplier> thread) {
-        state.sideTasks.offerTo(thread);
+    public void useSpareThread(Predicate<BooleanSupplier> thread, IntConsumer await) {
+        state.sideTasks.offerTo(thread, await);
     }
 
     @Override

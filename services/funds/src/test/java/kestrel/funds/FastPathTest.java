@@ -127,8 +127,8 @@ class FastPathTest {
 
         /** Runs span several groups, and mass cancels add removals to them. */
         long runLong(Predicate<BooleanSupplier> spareThread) {
-            group.machine().useSpareThread(spareThread);
-            group.follower().useSpareThread(spareThread);
+            group.machine().useSpareThread(spareThread, _ -> Thread.onSpinWait());
+            group.follower().useSpareThread(spareThread, _ -> Thread.onSpinWait());
             longestRun = 600;
             return run(25);
         }

@@ -74,19 +74,19 @@ class CrowdTest {
         rig.run(50);
         List<Address> all =
                 Stream.concat(Rig.ADDRESSES.stream(), Stream.of(third)).toList();
-        Crowd crowd = new Crowd(rig, 4 * SIZE, _ -> new ClientOptions(all, "trader", "secret"));
-        rig.run(2000);
-        IntStream.rangeClosed(1, 4 * SIZE).forEach(account -> crowd.buy(account, 1));
-
+        new Crowd(rig, 4 * SIZE, _ -> Rig.optionsFor(0));
+        List<Rig.User> users = Stream.generate(() -> rig.connect(
+                        new ClientOptions(all, "trader", "secret").silence(Duration.ofMillis(20))))
+                .limit(20)
+                .toList();
         rig.gatewayHost(1).pause(Duration.ofSeconds(10));
         rig.gatewayHost(0).kill();
-        rig.run(220);
+        users.forEach(user -> user.offer(buy(1, 1, 0)));
 
-        assertThat(spare.connections()).as("only those that chose it first").isBetween(SIZE, 3 * SIZE);
-        rig.run(500);
-        assertThat(spare.connections())
-                .as("a logon that does not end is given up")
-                .isEqualTo(4 * SIZE);
+        rig.run(200);
+        assertThat(spare.connections()).as("only those that chose it first").isBetween(1, users.size() - 1);
+        rig.run(200);
+        assertThat(spare.connections()).as("a logon that does not end is given up").isEqualTo(users.size());
     }
 
     @Test

@@ -80,7 +80,7 @@ public final class ApiServers implements AutoCloseable {
         this.site = site;
         this.memory = memory;
         this.onFailure = onFailure;
-        acceptor = startThread("doors");
+        acceptor = startThread("api-accepts");
     }
 
     /** Binds an API's port, or throws if it is taken. Does nothing without an address. */

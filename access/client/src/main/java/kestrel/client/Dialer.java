@@ -89,7 +89,7 @@ final class Dialer {
     private final long heartbeatNanos;
     private final Encoder out = new Encoder(64);
     private final Decoder in = Decoder.lenient();
-    private final FailbackTimer homing;
+    private final FailbackTimer failback;
     private final MoveBackoff backoff = new MoveBackoff();
     private final List<Line> candidates = new ArrayList<>();
     private @Nullable Line current;
@@ -132,7 +132,7 @@ final class Dialer {
         silenceNanos = options.silenceNanos;
         heartbeatNanos = options.heartbeatNanos;
         patienceNanos = silenceNanos;
-        homing = new FailbackTimer(platform.random());
+        failback = new FailbackTimer(platform.random());
         standbyNeed = options.keepsStandby && nearGateways > 1 ? new StandbyNeed(platform.nanos()) : null;
         detector = new SilenceDetector(silenceNanos / QUICKER, silenceNanos - silenceNanos / 4);
     }
@@ -222,10 +222,10 @@ final class Dialer {
             }
             due = Math.min(due, Math.max(dialNanos, notBeforeNanos));
         } else if (current.index != HOME && candidates.isEmpty()) {
-            if (homing.tryNow(nowNanos)) {
+            if (failback.tryNow(nowNanos)) {
                 dial(HOME, nowNanos);
             }
-            due = Math.min(due, homing.dueNanos());
+            due = Math.min(due, failback.dueNanos());
         }
         if (standbyNeed != null) {
             due = Math.min(due, tendStandby(standbyNeed, nowNanos));
@@ -601,7 +601,7 @@ final class Dialer {
                     paceNanos = status.paceMillis() * MILLI;
                     view.paceNanos = paceNanos;
                     if (index == HOME) {
-                        homing.onHomesPace(paceNanos);
+                        failback.onHomesPace(paceNanos);
                     }
                     owner.onMessage(status);
                 }
@@ -683,7 +683,7 @@ final class Dialer {
             candidates.remove(this);
             List.copyOf(candidates).forEach(Line::hangUp);
             connections++;
-            homing.onConnected(index == HOME, platform.nanos());
+            failback.onConnected(index == HOME, platform.nanos());
             setImpairment(level);
             owner.onConnected();
         }

@@ -185,17 +185,17 @@ final class Feed {
         }
     }
 
-    /** Closes the stream, and moves its users to {@code homeless}. */
-    void disband(SequencedSet<Subscription> all, List<Subscription> homeless) {
+    /** Closes the stream, and moves its users to {@code unplaced}. */
+    void disband(SequencedSet<Subscription> all, List<Subscription> unplaced) {
         // Those that catch up are mostly the newest.
         for (Iterator<Subscription> each = all.reversed().iterator(); members > 0; ) {
             Subscription subscription = each.next();
             if (subscription.feeds[shard] == this) {
                 leave(subscription);
-                homeless.add(subscription);
+                unplaced.add(subscription);
             }
         }
-        joiners.forEach(joiner -> homeless.add(joiner.subscription));
+        joiners.forEach(joiner -> unplaced.add(joiner.subscription));
         joiners.clear();
         stream.close();
     }

@@ -229,9 +229,9 @@ final class ShardFeeds {
         boolean trimmed = expired && feed.stream.isTrimmed();
         long position = feed.stream.position();
         int chain = feed.stream.chain();
-        List<Subscription> homeless = new ArrayList<>();
-        feed.disband(all, homeless);
-        for (Subscription subscription : homeless) {
+        List<Subscription> unplaced = new ArrayList<>();
+        feed.disband(all, unplaced);
+        for (Subscription subscription : unplaced) {
             if (subscription.closed) {
                 continue;
             }

@@ -75,8 +75,8 @@ class CrowdTest {
         List<Address> all =
                 Stream.concat(Rig.ADDRESSES.stream(), Stream.of(third)).toList();
         new Crowd(rig, 4 * SIZE, _ -> Rig.optionsFor(0));
-        List<Rig.User> users = Stream.generate(() -> rig.connect(
-                        new ClientOptions(all, "trader", "secret").silence(Duration.ofMillis(20))))
+        List<Rig.User> users = Stream.generate(
+                        () -> rig.connect(new ClientOptions(all, "trader", "secret").silence(Duration.ofMillis(20))))
                 .limit(20)
                 .toList();
         rig.gatewayHost(1).pause(Duration.ofSeconds(10));
@@ -86,7 +86,9 @@ class CrowdTest {
         rig.run(200);
         assertThat(spare.connections()).as("only those that chose it first").isBetween(1, users.size() - 1);
         rig.run(200);
-        assertThat(spare.connections()).as("a logon that does not end is given up").isEqualTo(users.size());
+        assertThat(spare.connections())
+                .as("a logon that does not end is given up")
+                .isEqualTo(users.size());
     }
 
     @Test

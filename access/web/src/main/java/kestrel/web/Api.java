@@ -28,7 +28,7 @@ final class Api {
     }
 
     private static void serve(Operation operation, Exchange exchange) {
-        ThreadContext shift = exchange.connection.shift;
+        ThreadContext thread = exchange.connection.thread;
         Fields fields = read(operation, exchange);
         fields.check(operation.required, operation.optional);
         if (operation.isRequest()) {
@@ -40,15 +40,15 @@ final class Api {
                 share -> Calls.make(
                         operation,
                         fields,
-                        shift,
+                        thread,
                         exchange.login(),
-                        () -> shift.session(exchange.login(), operation.isOfTimer())
+                        () -> thread.session(exchange.login(), operation.isOfTimer())
                                 .client(),
                         share,
                         ""),
                 body -> {
-                    Json out = shift.json().object();
-                    body.accept(shift.markets(), out);
+                    Json out = thread.json().object();
+                    body.accept(thread.markets(), out);
                     exchange.answer(200, out.endObject());
                 });
     }
@@ -63,12 +63,12 @@ final class Api {
     }
 
     private static void send(Operation operation, Fields fields, Exchange exchange) {
-        ThreadContext shift = exchange.connection.shift;
+        ThreadContext thread = exchange.connection.thread;
         try {
             Request request = new Request();
-            HttpError badTerms = Requests.read(operation, fields, shift.markets(), request);
+            HttpError badTerms = Requests.read(operation, fields, thread.markets(), request);
             RequestNote note = new RequestNote(fields.pairName(), badTerms);
-            shift.session(exchange.login(), request.cancels())
+            thread.session(exchange.login(), request.cancels())
                     .send(new KeySession.Asked(
                             request, exchange, exchange.heldBytes, answer -> answer(answer, note, exchange)));
         } catch (HttpError | ClientException e) {
@@ -77,15 +77,15 @@ final class Api {
     }
 
     private static void answer(Report answer, RequestNote note, Exchange exchange) {
-        ThreadContext shift = exchange.connection.shift;
-        Json out = shift.json().object();
-        note.write(answer, shift.markets(), out);
+        ThreadContext thread = exchange.connection.thread;
+        Json out = thread.json().object();
+        note.write(answer, thread.markets(), out);
         HttpError error = note.errorOf(answer);
         exchange.answer(error == null ? 200 : error.status(), (error == null ? out : out.error(error)).endObject());
     }
 
     private static void turnDown(Fields fields, HttpError error, Exchange exchange) {
-        Json out = exchange.connection.shift.json().object();
+        Json out = exchange.connection.thread.json().object();
         if (error.isRejection()) {
             Reports.writeRejected(fields, error, out);
         }

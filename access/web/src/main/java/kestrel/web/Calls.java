@@ -51,19 +51,19 @@ final class Calls {
     static CompletableFuture<Body> make(
             Operation operation,
             Fields fields,
-            ThreadContext shift,
+            ThreadContext thread,
             Login login,
             Supplier<Client> client,
             AnswerShare share,
             String defaultTimer) {
         long account = fields.has(Field.ACCOUNT) ? fields.count(Field.ACCOUNT) : 0;
-        Markets listed = shift.markets();
+        Markets listed = thread.markets();
         int pair = fields.has(Field.PAIR) ? listed.pairOrCode(fields.text(Field.PAIR)) : Request.ALL_PAIRS;
         if (UnlistedPair.isCode(pair)) {
-            return shift.failUnlisted(fields.pairName(), listed);
+            return thread.failUnlisted(fields.pairName(), listed);
         }
         if (operation == Operation.DEPTH) {
-            shift.requireMarketData(pair);
+            thread.requireMarketData(pair);
         }
         return switch (operation) {
             case STATUS -> {
@@ -91,14 +91,14 @@ final class Calls {
                 int limit = (int) fields.count(Field.LIMIT, 1, AccountCall.ReadFills.MAX_ROWS, DEFAULT_ROWS);
                 yield read(
                         client.get(),
-                        asked -> asked.fills(account, limit, readMark(fields, shift.markets()))
+                        asked -> asked.fills(account, limit, readMark(fields, thread.markets()))
                                 .thenApply(page -> fills(account, page.rows(), text(page.next(), asked.markets()))));
             }
             case CLOSED_ORDERS -> {
                 int limit = (int) fields.count(Field.LIMIT, 1, AccountCall.ReadFills.MAX_ROWS, DEFAULT_ROWS);
                 yield read(
                         client.get(),
-                        asked -> asked.closedOrders(account, pair, limit, readMark(fields, shift.markets()))
+                        asked -> asked.closedOrders(account, pair, limit, readMark(fields, thread.markets()))
                                 .thenApply(page -> closedOrders(account, page)));
             }
             case CANCEL_AFTER -> TimerCalls.make(AccountCall.Timer.Step.START, fields, client.get(), defaultTimer);
@@ -106,17 +106,17 @@ final class Calls {
             case STOP_TIMER -> TimerCalls.make(AccountCall.Timer.Step.STOP, fields, client.get(), defaultTimer);
             case CANCEL_ON_DISCONNECT -> TimerCalls.cancelOnDisconnect(fields, client.get(), defaultTimer);
             case DEPOSIT, WITHDRAW ->
-                Custody.move(operation == Operation.WITHDRAW, fields, shift, login.key(), client.get());
+                Custody.move(operation == Operation.WITHDRAW, fields, thread, login.key(), client.get());
             case SYNC -> client.get().sync().thenApply(_ -> (_, _) -> {});
-            case HISTORY -> shift.ledger.fills(login.key(), account, fields, shift.markets());
-            case LEDGER -> shift.ledger.records(login.key(), fields, shift.markets(), shift.witness());
-            case ORDER_FEED -> shift.ledger.orderEvents(login.key(), fields, shift.markets());
-            case LISTING -> listing(shift, client);
+            case HISTORY -> thread.ledger.fills(login.key(), account, fields, thread.markets());
+            case LEDGER -> thread.ledger.records(login.key(), fields, thread.markets(), thread.witness());
+            case ORDER_FEED -> thread.ledger.orderEvents(login.key(), fields, thread.markets());
+            case LISTING -> listing(thread, client);
             case KEY -> completedFuture((_, out) -> writeKey(login.key(), out));
-            case DEPTH -> shift.prices.depth(pair, levels(fields));
-            case TRADES -> MarketCalls.trades(pair, fields, shift, login.key());
-            case CANDLES -> MarketCalls.candles(pair, fields, shift, login.key());
-            case TICKERS -> MarketCalls.tickers(pair, shift, login.key());
+            case DEPTH -> thread.prices.depth(pair, levels(fields));
+            case TRADES -> MarketCalls.trades(pair, fields, thread, login.key());
+            case CANDLES -> MarketCalls.candles(pair, fields, thread, login.key());
+            case TICKERS -> MarketCalls.tickers(pair, thread, login.key());
             case NEW, CANCEL, REPLACE, QUOTE, PROTECT, MASS_CANCEL ->
                 throw new IllegalArgumentException(operation + " is a request");
         };
@@ -263,13 +263,13 @@ final class Calls {
     }
 
     /** A gateway that was paused or is cut off may lack a change that its client has heard of. */
-    private static CompletableFuture<Body> listing(ThreadContext shift, Supplier<Client> client) {
-        return shift.loop.apis().catchUp(shift.loop).thenCompose(current -> {
+    private static CompletableFuture<Body> listing(ThreadContext thread, Supplier<Client> client) {
+        return thread.loop.apis().catchUp(thread.loop).thenCompose(current -> {
             if (!current) {
                 throw HttpError.outOfTouch();
             }
             CompletableFuture<Map<Integer, Long>> asked =
-                    shift.markets().listing().hasBreakers() ? client.get().pauses() : completedFuture(Map.of());
+                    thread.markets().listing().hasBreakers() ? client.get().pauses() : completedFuture(Map.of());
             return asked.thenApply(pauses -> (markets, out) -> writeListing(markets, pauses, out));
         });
     }

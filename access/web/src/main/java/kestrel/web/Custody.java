@@ -26,7 +26,7 @@ final class Custody {
     private Custody() {}
 
     static CompletableFuture<Calls.Body> move(
-            boolean withdrawing, Fields fields, ThreadContext shift, Key key, Client client) {
+            boolean withdrawing, Fields fields, ThreadContext thread, Key key, Client client) {
         String reference = fields.text(Field.REFERENCE);
         if (!REFERENCE.matcher(reference).matches()) {
             throw HttpError.malformed("reference has up to " + Call.Transfers.MAX_TEXT_CHARS
@@ -38,12 +38,12 @@ final class Custody {
             throw HttpError.of(
                     Reason.FORBIDDEN, "this needs a transfer key or an operator's key for account " + account);
         }
-        Markets markets = shift.markets();
+        Markets markets = thread.markets();
         Asset asset;
         try {
             asset = markets.asset(fields.text(Field.ASSET));
         } catch (ClientException _) {
-            return failUnlisted(markets, shift);
+            return failUnlisted(markets, thread);
         }
         long units = units(fields, asset, markets);
         var row = new Call.Transfers.Row(account, asset.id(), withdrawing ? -units : units);
@@ -68,8 +68,8 @@ final class Custody {
     }
 
     /** Another gateway may know the asset, and may have applied this very transfer. */
-    private static CompletableFuture<Calls.Body> failUnlisted(Markets markets, ThreadContext shift) {
-        return shift.loop.apis().hasWholeListing(markets, shift.loop).thenApply(sure -> {
+    private static CompletableFuture<Calls.Body> failUnlisted(Markets markets, ThreadContext thread) {
+        return thread.loop.apis().hasWholeListing(markets, thread.loop).thenApply(sure -> {
             throw sure
                     ? new HttpError(400, Words.of(Reason.UNKNOWN_ASSET), "there is no such asset; /v1/listing has them")
                     : HttpError.of(

@@ -63,11 +63,11 @@ public final class Exchange {
     }
 
     public ApiLoop loop() {
-        return connection.shift.loop;
+        return connection.thread.loop;
     }
 
     public Markets markets() {
-        return connection.shift.markets();
+        return connection.thread.markets();
     }
 
     /** What the star at the end of the route's path stands for. */
@@ -101,7 +101,7 @@ public final class Exchange {
 
     /** A client with the caller's key, for calls. Other requests share it: don't close it or offer it requests. */
     public Client client() {
-        return connection.shift.session(login(), false).client();
+        return connection.thread.session(login(), false).client();
     }
 
     /**
@@ -116,7 +116,7 @@ public final class Exchange {
     /** For work that finds out only later how much it needs. */
     <T extends @Nullable Object> void askWithShare(
             long resultBytes, Function<AnswerShare, CompletableFuture<T>> work, Consumer<T> sequel) {
-        AnswerShare share = new AnswerShare(connection.shift.memory, connection.keyId());
+        AnswerShare share = new AnswerShare(connection.thread.memory, connection.keyId());
         if (!share.tryAdd(heldBytes + resultBytes)) {
             throw HttpError.noMemory();
         }
@@ -145,7 +145,7 @@ public final class Exchange {
     }
 
     public void fail(Throwable thrown) {
-        HttpError error = connection.shift.explain(thrown);
+        HttpError error = connection.thread.explain(thrown);
         answer(error.status(), new Json().object().error(error).endObject());
     }
 

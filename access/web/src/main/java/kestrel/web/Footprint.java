@@ -27,10 +27,10 @@ final class Footprint extends ChannelInboundHandlerAdapter {
     private boolean outlivesChannel;
 
     /** {@code onEvicted} runs on the connection's thread, and must close it at once. */
-    Footprint(ThreadContext shift, Channel channel, Runnable onEvicted) {
+    Footprint(ThreadContext thread, Channel channel, Runnable onEvicted) {
         this.channel = channel;
         this.onEvicted = onEvicted;
-        holder = shift.memory.open(() -> shift.loop.post(this::evict));
+        holder = thread.memory.open(() -> thread.loop.post(this::evict));
         meter = holder.newMeter();
         var _ = channel.closeFuture().addListener(_ -> releaseIfOver());
     }

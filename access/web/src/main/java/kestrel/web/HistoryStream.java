@@ -49,7 +49,7 @@ final class HistoryStream<T> implements WebSocket.Stream {
 
     private HistoryStream(WebSocket socket, Topic<T> topic, List<String> pairs) {
         this.socket = socket;
-        context = socket.shift;
+        context = socket.thread;
         this.topic = topic;
         this.pairs = pairs;
         check();
@@ -67,7 +67,7 @@ final class HistoryStream<T> implements WebSocket.Stream {
     }
 
     private static <T> void open(Exchange exchange, Topic<T> topic) {
-        MarketCalls.requireActive(exchange.connection.shift);
+        MarketCalls.requireActive(exchange.connection.thread);
         Fields fields = exchange.query();
         Markets markets = exchange.markets();
         int[] ids = fields.has(Field.PAIRS) ? MarketStream.pairsOf(fields, exchange) : new int[0];

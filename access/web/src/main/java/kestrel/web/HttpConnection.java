@@ -47,11 +47,11 @@ import org.jspecify.annotations.Nullable;
 final class HttpConnection extends ChannelInboundHandlerAdapter implements ThreadContext.Watched {
     private static final long NOT_STARTED = -1;
 
-    final ThreadContext shift;
+    final ThreadContext thread;
     final Channel channel;
     final Footprint footprint;
     private final ConnectionShares shares;
-    private final Doorstep doorstep = new Doorstep();
+    private final RequestStartWatch requestStartWatch = new RequestStartWatch();
     private final ArrayDeque<Runnable> waiting = new ArrayDeque<>(1);
     private final Runnable serveNext = this::attemptNext;
     private ByteArrayOutputStream body = new ByteArrayOutputStream(0);
@@ -76,13 +76,13 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Threa
     /** The client has sent all that it will, and may still read. */
     private boolean inputEnded;
 
-    HttpConnection(ThreadContext shift, ConnectionShares shares, Channel channel) {
+    HttpConnection(ThreadContext thread, ConnectionShares shares, Channel channel) {
         this.shares = shares;
-        this.shift = shift;
+        this.thread = thread;
         this.channel = channel;
-        readingSinceNanos = shift.nanos();
+        readingSinceNanos = thread.nanos();
         changedNanos = readingSinceNanos;
-        footprint = new Footprint(shift, channel, () -> attempt(this::evict));
+        footprint = new Footprint(thread, channel, () -> attempt(this::evict));
     }
 
     void start() {
@@ -94,8 +94,8 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Threa
         channel.config().setOption(ChannelOption.ALLOW_HALF_CLOSURE, true);
         channel.pipeline()
                 .addFirst(footprint)
-                .addLast(doorstep, new HttpRequestDecoder(limits), new HttpResponseEncoder(), this);
-        shift.watch(this, channel);
+                .addLast(requestStartWatch, new HttpRequestDecoder(limits), new HttpResponseEncoder(), this);
+        thread.watch(this, channel);
     }
 
     /** An empty header takes forty times as much memory as it took to send. */
@@ -126,13 +126,13 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Threa
         }
         // The channel's listeners keep this object, which must not keep the request.
         serving = null;
-        shift.forget(this);
+        thread.forget(this);
         channel.config().setOption(ChannelOption.ALLOW_HALF_CLOSURE, false);
-        channel.pipeline().remove(doorstep).remove(this);
+        channel.pipeline().remove(requestStartWatch).remove(this);
     }
 
     Login logIn(@Nullable String authorization) {
-        Directory directory = shift.loop.apis().directory();
+        Directory directory = thread.loop.apis().directory();
         if (authorization == null) {
             throw HttpError.badKey();
         }
@@ -153,7 +153,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Threa
 
     /** The connection counts for the first key that it shows, as a WebSocket too. */
     private void takeShare(String shownKeyId) {
-        overShare = !footprint.tryAdmit(shownKeyId, shift.memory.connectionBytes()) || !shares.tryTake(shownKeyId);
+        overShare = !footprint.tryAdmit(shownKeyId, thread.memory.connectionBytes()) || !shares.tryTake(shownKeyId);
         if (overShare) {
             throw HttpError.noShare();
         }
@@ -172,13 +172,13 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Threa
             response.content().skipBytes(response.content().readableBytes());
         }
         serving = null;
-        changedNanos = shift.nanos();
+        changedNanos = thread.nanos();
         footprint.onWrite(response.content().readableBytes());
         if (closing) {
             stopListening();
             waiting.clear();
             waitingBytes = 0;
-            var _ = channel.writeAndFlush(response).addListener(_ -> shift.endOutput(channel));
+            var _ = channel.writeAndFlush(response).addListener(_ -> thread.endOutput(channel));
         } else {
             var _ = channel.writeAndFlush(response, channel.voidPromise());
         }
@@ -186,7 +186,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Threa
         if (footprint.isEvicted() && footprint.unsentBytes() > 0) {
             ApiServers.shut(channel);
         } else if (!waiting.isEmpty() || inputEnded) {
-            shift.loop.atEndOfTurn(serveNext);
+            thread.loop.atEndOfTurn(serveNext);
         }
     }
 
@@ -195,7 +195,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Threa
         try {
             work.run();
         } catch (RuntimeException e) {
-            var _ = shift.explain(e);
+            var _ = thread.explain(e);
             ApiServers.shut(channel);
         }
     }
@@ -218,7 +218,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Threa
 
     @Override
     public void channelWritabilityChanged(ChannelHandlerContext context) {
-        shift.loop.atEndOfTurn(serveNext);
+        thread.loop.atEndOfTurn(serveNext);
     }
 
     @Override
@@ -292,7 +292,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Threa
     }
 
     private boolean isRevoked() {
-        return knownLogin != null && !shift.loop.apis().directory().isCurrent(knownLogin);
+        return knownLogin != null && !thread.loop.apis().directory().isCurrent(knownLogin);
     }
 
     private void read(HttpObject part) {
@@ -313,7 +313,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Threa
 
     private void onHead(HttpRequest head) {
         reading = head;
-        readingSinceNanos = readingSinceNanos == NOT_STARTED ? shift.nanos() : readingSinceNanos;
+        readingSinceNanos = readingSinceNanos == NOT_STARTED ? thread.nanos() : readingSinceNanos;
         if (waiting.size() >= Limits.PIPELINED) {
             refuse(new HttpError(429, "too_many_requests", "over " + Limits.PIPELINED + " requests are pipelined"));
         } else if (!namesOneHost(head)) {
@@ -345,7 +345,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Threa
             footprint.onMessage();
             reading = null;
             readingSinceNanos = NOT_STARTED;
-            enqueue(exchange, () -> exchange.serve(shift.routes));
+            enqueue(exchange, () -> exchange.serve(thread.routes));
         }
     }
 
@@ -381,7 +381,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Threa
         waiting.add(() -> {
             waitingBytes -= exchange.heldBytes;
             serving = exchange;
-            changedNanos = shift.nanos();
+            changedNanos = thread.nanos();
             start.run();
         });
     }
@@ -417,14 +417,14 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Threa
     }
 
     /** Sees bytes before the decoder does: it times a request from its first, and drops those that follow a refusal. */
-    private final class Doorstep extends ChannelInboundHandlerAdapter {
+    private final class RequestStartWatch extends ChannelInboundHandlerAdapter {
         @Override
         public void channelRead(ChannelHandlerContext context, Object bytes) {
             if (deaf) {
                 ReferenceCountUtil.release(bytes);
                 return;
             }
-            readingSinceNanos = readingSinceNanos == NOT_STARTED ? shift.nanos() : readingSinceNanos;
+            readingSinceNanos = readingSinceNanos == NOT_STARTED ? thread.nanos() : readingSinceNanos;
             context.fireChannelRead(bytes);
         }
     }

@@ -94,8 +94,8 @@ public final class Json {
             char next = value.charAt(i);
             if (next < ' ' || next > '~' || next == '"' || next == '\\' || next == '<') {
                 out.put('\\').put('u');
-                for (int shift = 12; shift >= 0; shift -= 4) {
-                    out.put(Character.forDigit(next >> shift & 15, 16));
+                for (int thread = 12; thread >= 0; thread -= 4) {
+                    out.put(Character.forDigit(next >> thread & 15, 16));
                 }
             } else {
                 out.put(next);

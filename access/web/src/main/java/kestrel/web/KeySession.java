@@ -26,7 +26,7 @@ final class KeySession implements ReportListener {
     /** No call is sent again once its request has been answered 504. */
     private static final Duration CALL_TIMEOUT = Duration.ofNanos(Limits.ANSWER_NANOS);
 
-    private final ThreadContext shift;
+    private final ThreadContext thread;
     private final MemoryBudget.Holder holder;
     private final MemoryBudget.Meter meter;
     private final Client client;
@@ -41,17 +41,17 @@ final class KeySession implements ReportListener {
     private long usedNanos;
 
     /** Throws if the key has its share of the gateway's memory. */
-    KeySession(ThreadContext shift, Login login) {
-        this.shift = shift;
+    KeySession(ThreadContext thread, Login login) {
+        this.thread = thread;
         MemoryBudget.Holder admitted =
-                shift.memory.tryOpen(login.key().id(), shift.clientBytes(), () -> shift.loop.post(this::evict));
+                thread.memory.tryOpen(login.key().id(), thread.clientBytes(), () -> thread.loop.post(this::evict));
         if (admitted == null) {
             throw HttpError.noShare();
         }
         holder = admitted;
         meter = holder.newMeter();
-        client = shift.loop.connect(
-                shift.loop
+        client = thread.loop.connect(
+                thread.loop
                         .apis()
                         .clientOptions(login)
                         .accounts(Accounts.none())
@@ -65,7 +65,7 @@ final class KeySession implements ReportListener {
     }
 
     Client client() {
-        usedNanos = shift.nanos();
+        usedNanos = thread.nanos();
         return client;
     }
 
@@ -75,7 +75,7 @@ final class KeySession implements ReportListener {
 
     void send(Asked asked) {
         Exchange exchange = asked.exchange;
-        usedNanos = shift.nanos();
+        usedNanos = thread.nanos();
         if (exchange.isAnswered()) {
             return;
         }

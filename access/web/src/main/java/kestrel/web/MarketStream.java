@@ -48,13 +48,13 @@ final class MarketStream implements WebSocket.Stream {
         this.binary = binary;
         for (int pair : pairs) {
             int index = feeds.size();
-            feeds.add(socket.shift
+            feeds.add(socket.thread
                     .prices
                     .data()
                     .subscribe(
                             pair,
                             withOrders,
-                            () -> socket.shift.loop.post(() -> {
+                            () -> socket.thread.loop.post(() -> {
                                 awake.add(index);
                                 drainSoon();
                             })));
@@ -65,14 +65,14 @@ final class MarketStream implements WebSocket.Stream {
         Fields fields = exchange.query();
         fields.check(Field.PAIRS.bit(), Field.WITH_ORDERS.bit());
         boolean withOrders = fields.flag(Field.WITH_ORDERS);
-        if (withOrders && !exchange.connection.shift.loop.apis().directory().hasPublicIds()) {
+        if (withOrders && !exchange.connection.thread.loop.apis().directory().hasPublicIds()) {
             throw HttpError.of(Reason.NOT_ACTIVE, "the feed by order starts once the venue's upgrade is finalized");
         }
         int[] pairs = pairsOf(fields, exchange);
         if (pairs.length == 0) {
             return;
         }
-        exchange.connection.shift.requireMarketData(pairs);
+        exchange.connection.thread.requireMarketData(pairs);
         boolean binary = exchange.request
                 .headers()
                 .containsValue(HttpHeaderNames.SEC_WEBSOCKET_PROTOCOL, ItemCodec.SUBPROTOCOL, false);
@@ -89,7 +89,7 @@ final class MarketStream implements WebSocket.Stream {
         List<String> names = List.of(fields.text(Field.PAIRS).split(",", -1));
         for (String name : names) {
             if (UnlistedPair.isCode(markets.pairOrCode(name))) {
-                exchange.ask(0, () -> exchange.connection.shift.failUnlisted(name, markets), _ -> {});
+                exchange.ask(0, () -> exchange.connection.thread.failUnlisted(name, markets), _ -> {});
                 return new int[0];
             }
         }
@@ -108,7 +108,7 @@ final class MarketStream implements WebSocket.Stream {
     /** Silence would look like a quiet market. */
     @Override
     public void check() {
-        socket.shift.requireMarketData(pairs);
+        socket.thread.requireMarketData(pairs);
         if (early != null) {
             send(early);
             drainSoon();
@@ -128,13 +128,13 @@ final class MarketStream implements WebSocket.Stream {
     private void drainSoon() {
         if (!drainPending && early == null && !awake.isEmpty() && socket.isWritable()) {
             drainPending = true;
-            socket.shift.loop.atEndOfTurn(() -> socket.attempt(this::drain));
+            socket.thread.loop.atEndOfTurn(() -> socket.attempt(this::drain));
         }
     }
 
     private void drain() {
         drainPending = false;
-        if (!socket.shift.loop.apis().holdsLease()) {
+        if (!socket.thread.loop.apis().holdsLease()) {
             throw HttpError.outOfTouch();
         }
         for (int left = MESSAGES_PER_TURN;
@@ -151,7 +151,7 @@ final class MarketStream implements WebSocket.Stream {
     }
 
     private void send(Item item) {
-        early = item.pair() < socket.shift.markets().listing().pairs().size() ? null : item;
+        early = item.pair() < socket.thread.markets().listing().pairs().size() ? null : item;
         if (early != null) {
             return;
         }
@@ -159,7 +159,7 @@ final class MarketStream implements WebSocket.Stream {
             socket.send(ItemCodec.write(item, new Encoder()));
         } else if (!(item instanceof PairNews news && news.notice().pair().state() == PairState.RELISTED)) {
             // Only those who know pairs by id need to hear that an id has ended.
-            socket.send(Prices.message(item, socket.shift.markets(), socket.shift.json()));
+            socket.send(Prices.message(item, socket.thread.markets(), socket.thread.json()));
         }
     }
 }

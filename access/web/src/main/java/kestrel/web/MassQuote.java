@@ -34,17 +34,17 @@ final class MassQuote {
 
     /** Nothing is sent if any is malformed. */
     private void send() {
-        ThreadContext shift = exchange.connection.shift;
+        ThreadContext thread = exchange.connection.thread;
         List<KeySession.Asked> parts = new ArrayList<>();
         for (Fields fields : quotes) {
             int index = parts.size();
             Request quote = new Request();
             fields.requireWellFormed();
             fields.check(Operation.QUOTE.required, Operation.QUOTE.optional);
-            Requests.read(Operation.QUOTE, fields, shift.markets(), quote);
+            Requests.read(Operation.QUOTE, fields, thread.markets(), quote);
             parts.add(new KeySession.Asked(quote, exchange, fields.heldBytes(), answer -> onAnswer(index, answer)));
         }
-        KeySession session = shift.session(
+        KeySession session = thread.session(
                 exchange.login(), parts.stream().allMatch(part -> part.request().cancels()));
         parts.forEach(session::send);
     }
@@ -54,8 +54,8 @@ final class MassQuote {
         if (--unanswered > 0) {
             return;
         }
-        Markets markets = exchange.connection.shift.markets();
-        Json out = exchange.connection.shift.json().object().name("reports").array();
+        Markets markets = exchange.connection.thread.markets();
+        Json out = exchange.connection.thread.json().object().name("reports").array();
         for (int i = 0; i < answers.length; i++) {
             new RequestNote(quotes.get(i).pairName(), null).write(answers[i], markets, out.object());
             out.endObject();

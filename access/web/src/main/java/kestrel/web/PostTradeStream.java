@@ -16,7 +16,7 @@ final class PostTradeStream implements WebSocket.Stream {
     private static final long QUIET_NANOS = 5_000_000_000L;
 
     private final WebSocket socket;
-    private final ThreadContext shift;
+    private final ThreadContext thread;
     private SignedCursor place;
     private boolean reading;
     private boolean toldCaughtUp;
@@ -24,7 +24,7 @@ final class PostTradeStream implements WebSocket.Stream {
 
     private PostTradeStream(WebSocket socket, SignedCursor from) {
         this.socket = socket;
-        shift = socket.shift;
+        thread = socket.thread;
         place = from;
         readAfter(0);
     }
@@ -32,7 +32,7 @@ final class PostTradeStream implements WebSocket.Stream {
     static void open(Exchange exchange) {
         Fields fields = exchange.query();
         fields.check(0, PARAMETERS);
-        SignedCursor from = exchange.connection.shift.ledger.bookmark(fields, Field.CURSOR, exchange.markets());
+        SignedCursor from = exchange.connection.thread.ledger.bookmark(fields, Field.CURSOR, exchange.markets());
         WebSocket.open(exchange, 0, null, socket -> new PostTradeStream(socket, from));
     }
 
@@ -58,7 +58,7 @@ final class PostTradeStream implements WebSocket.Stream {
     private void readAfter(long millis) {
         if (!reading) {
             reading = true;
-            CompletableFuture.delayedExecutor(millis, TimeUnit.MILLISECONDS, shift.loop::post)
+            CompletableFuture.delayedExecutor(millis, TimeUnit.MILLISECONDS, thread.loop::post)
                     .execute(() -> socket.attempt(this::read));
         }
     }
@@ -66,10 +66,10 @@ final class PostTradeStream implements WebSocket.Stream {
     private void read() {
         reading = socket.isWritable();
         if (reading) {
-            var _ = shift.ledger
-                    .settledRecords(socket.login.key(), place, shift.witness())
+            var _ = thread.ledger
+                    .settledRecords(socket.login.key(), place, thread.witness())
                     .whenComplete(
-                            (page, failure) -> shift.loop.post(() -> socket.attempt(() -> onPage(page, failure))));
+                            (page, failure) -> thread.loop.post(() -> socket.attempt(() -> onPage(page, failure))));
         }
     }
 
@@ -77,9 +77,9 @@ final class PostTradeStream implements WebSocket.Stream {
         reading = false;
         if (failure != null && !HttpError.of(failure).code().equals(Words.of(Reason.OVERLOADED))) {
             socket.close(failure);
-        } else if (!shift.loop.apis().holdsLease()) {
+        } else if (!thread.loop.apis().holdsLease()) {
             throw HttpError.outOfTouch();
-        } else if (page == null || !page.fits(shift.markets().listing())) {
+        } else if (page == null || !page.fits(thread.markets().listing())) {
             readAfter(POLL_MILLIS);
         } else {
             tell(page);
@@ -89,11 +89,11 @@ final class PostTradeStream implements WebSocket.Stream {
 
     private void tell(PostTrade page) {
         place = page.next;
-        if (!page.isEmpty() || page.isLast() != toldCaughtUp || shift.nanos() - toldNanos >= QUIET_NANOS) {
+        if (!page.isEmpty() || page.isLast() != toldCaughtUp || thread.nanos() - toldNanos >= QUIET_NANOS) {
             toldCaughtUp = page.isLast();
-            toldNanos = shift.nanos();
-            Json out = shift.json().object().text("type", "records");
-            page.accept(shift.markets(), out);
+            toldNanos = thread.nanos();
+            Json out = thread.json().object().text("type", "records");
+            page.accept(thread.markets(), out);
             socket.send(out.endObject());
         }
     }

@@ -42,7 +42,7 @@ final class StreamCalls {
     private record Reply(Operation operation, Fields fields, AnswerShare share, IntSupplier write) {}
 
     private final WebSocket socket;
-    private final ThreadContext shift;
+    private final ThreadContext thread;
     private final String keyId;
     private final Client client;
     private final String session;
@@ -77,7 +77,7 @@ final class StreamCalls {
         this.client = client;
         this.session = session;
         this.owner = owner;
-        shift = socket.shift;
+        thread = socket.thread;
         keyId = socket.login.key().id();
     }
 
@@ -110,7 +110,7 @@ final class StreamCalls {
             return true;
         }
         if (queued.size() < Limits.WAITING_OPERATIONS && queuedBytes < QUEUED_BYTES) {
-            queued.add(new Read(operation, fields, shift.nanos()));
+            queued.add(new Read(operation, fields, thread.nanos()));
             queuedBytes += fields.heldBytes();
             return true;
         }
@@ -123,11 +123,11 @@ final class StreamCalls {
 
     private boolean offerWithEffect(Operation operation, Fields fields, boolean stopsReading) {
         if (openWithEffect < Limits.OPEN_CALLS) {
-            startedNanos = shift.nanos();
+            startedNanos = thread.nanos();
             return start(operation, fields);
         }
         // Calls that keep moving let the socket be read again in time for its timers.
-        if (usesTimers && stopsReading && shift.nanos() - startedNanos > STUCK_NANOS) {
+        if (usesTimers && stopsReading && thread.nanos() - startedNanos > STUCK_NANOS) {
             throw HttpError.of(Reason.OVERLOADED, "the socket has too many transfers and timers' calls waiting");
         }
         return false;
@@ -158,23 +158,23 @@ final class StreamCalls {
 
     /** Returns false if it must wait for room for its answer. */
     private boolean start(Operation operation, Fields fields) {
-        if (!shift.loop.apis().holdsLease() && !operation.isAnsweredByFunds()) {
+        if (!thread.loop.apis().holdsLease() && !operation.isAnsweredByFunds()) {
             throw HttpError.outOfTouch();
         }
         if (operation.readsAccount()) {
             Line line = lines.computeIfAbsent(ReadTurns.Question.of(keyId, operation, fields), Line::new);
             fieldBytes += fields.heldBytes();
             countUnstarted(1);
-            line.reads.add(new Read(operation, fields, shift.nanos()));
+            line.reads.add(new Read(operation, fields, thread.nanos()));
             line.start();
-            if (!line.reads.isEmpty() && !shift.readTurns.mayWait(keyId, unstarted)) {
+            if (!line.reads.isEmpty() && !thread.readTurns.mayWait(keyId, unstarted)) {
                 fieldBytes -= line.take(line.reads.removeLast()).heldBytes();
                 throw HttpError.of(Reason.OVERLOADED, "the key has too many reads waiting");
             }
             return true;
         }
         long answerBytes = Calls.answerBytes(operation, fields);
-        AnswerShare share = new AnswerShare(shift.memory, keyId);
+        AnswerShare share = new AnswerShare(thread.memory, keyId);
         if (answerBytes > 0 && !share.tryAdd(answerBytes + fields.heldBytes())) {
             if (openWithShare > 0) {
                 return false;
@@ -243,41 +243,41 @@ final class StreamCalls {
         // Not now, since this may be inside another socket's turn.
         while (!replies.isEmpty()) {
             Reply unwritten = replies.removeFirst();
-            shift.loop.atEndOfTurn(() -> end(unwritten));
+            thread.loop.atEndOfTurn(() -> end(unwritten));
         }
     }
 
     private void countUnstarted(int more) {
         unstarted += more;
-        shift.readTurns.countWaiting(keyId, more);
+        thread.readTurns.countWaiting(keyId, more);
     }
 
     private boolean hasPlaceForList(int partition) {
-        return shift.readTurns.hasPlaceForList(keyId, partition, lists.getOrDefault(partition, 0));
+        return thread.readTurns.hasPlaceForList(keyId, partition, lists.getOrDefault(partition, 0));
     }
 
     private void countLists(int partition, int more) {
         lists.merge(partition, more, Integer::sum);
-        shift.readTurns.countLists(keyId, partition, more);
+        thread.readTurns.countLists(keyId, partition, more);
         if (more < 0 && socket.isOpen()) {
             owner.awaitEndOfTurn();
         }
     }
 
     private CompletableFuture<Calls.Body> make(Operation operation, Fields fields, AnswerShare share) {
-        return Calls.make(operation, fields, shift, socket.login, () -> client, share, session);
+        return Calls.make(operation, fields, thread, socket.login, () -> client, share, session);
     }
 
     private void await(Operation operation, Fields fields, AnswerShare share, CompletableFuture<Calls.Body> answer) {
         open++;
         openWithEffect += operation.onlyReads() ? 0 : 1;
-        var _ = answer.whenComplete((body, failure) -> shift.loop.post(() -> onCompleted(new Reply(
+        var _ = answer.whenComplete((body, failure) -> thread.loop.post(() -> onCompleted(new Reply(
                 operation,
                 fields,
                 share,
                 () -> failure == null
                         ? owner.reply(operation, fields, body)
-                        : owner.fail(fields, shift.explain(failure))))));
+                        : owner.fail(fields, thread.explain(failure))))));
     }
 
     private void onCompleted(Reply reply) {
@@ -295,7 +295,7 @@ final class StreamCalls {
         fieldBytes -= reply.fields.heldBytes();
         boolean hadShare = reply.share.release();
         if (reply.operation.readsAccount()) {
-            shift.readTurns.onEnded(ReadTurns.Question.of(keyId, reply.operation, reply.fields));
+            thread.readTurns.onEnded(ReadTurns.Question.of(keyId, reply.operation, reply.fields));
         } else if (hadShare) {
             openWithShare--;
         }
@@ -321,9 +321,9 @@ final class StreamCalls {
             while (!reads.isEmpty()
                     && socket.isWritable()
                     && (!isList || hasPlaceForList(partition))
-                    && shift.readTurns.tryStart(question, this)) {
+                    && thread.readTurns.tryStart(question, this)) {
                 Fields fields = take(reads.removeFirst());
-                AnswerShare share = new AnswerShare(shift.memory, keyId);
+                AnswerShare share = new AnswerShare(thread.memory, keyId);
                 if (isList) {
                     countLists(partition, 1);
                     share.holdPlace(() -> countLists(partition, -1));
@@ -337,7 +337,7 @@ final class StreamCalls {
         }
 
         void refuseOld() {
-            while (!reads.isEmpty() && shift.nanos() - reads.getFirst().sinceNanos > Limits.ANSWER_NANOS) {
+            while (!reads.isEmpty() && thread.nanos() - reads.getFirst().sinceNanos > Limits.ANSWER_NANOS) {
                 Fields fields = take(reads.removeFirst());
                 fieldBytes -= fields.heldBytes();
                 var _ = owner.fail(
@@ -352,7 +352,7 @@ final class StreamCalls {
             countUnstarted(-reads.size());
             reads.clear();
             lines.remove(question);
-            shift.readTurns.forget(question, this);
+            thread.readTurns.forget(question, this);
         }
 
         /** For one that has just been removed from the line. */

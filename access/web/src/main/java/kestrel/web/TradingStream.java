@@ -47,7 +47,7 @@ final class TradingStream implements WebSocket.Stream, ReportListener, StreamCal
     private static final long MISTAKES_NANOS = 1_000_000_000;
 
     private final WebSocket socket;
-    private final ThreadContext shift;
+    private final ThreadContext thread;
     private final Client client;
     private final String session;
     private final Request request = new Request();
@@ -76,11 +76,11 @@ final class TradingStream implements WebSocket.Stream, ReportListener, StreamCal
     private TradingStream(WebSocket socket, ClientOptions options, String session) {
         this.socket = socket;
         this.session = session;
-        shift = socket.shift;
+        thread = socket.thread;
         Runnable turn = this::endTurn;
         endTurn = () -> socket.attempt(turn);
-        toldCursor = new ToldCursor(shift.nanos());
-        client = shift.loop.connect(options, this);
+        toldCursor = new ToldCursor(thread.nanos());
+        client = thread.loop.connect(options, this);
         // They follow the message that says that the stream is ready.
         client.holdReports(true);
         proxy = client.actFor(question -> socket.attempt(() -> {
@@ -107,7 +107,7 @@ final class TradingStream implements WebSocket.Stream, ReportListener, StreamCal
                     fields.text(Field.CURSOR), exchange.markets().listing().shards()));
         }
         String session = fields.text(Field.SESSION, "");
-        long quietBytes = exchange.connection.shift.clientBytes();
+        long quietBytes = exchange.connection.thread.clientBytes();
         if (session.isEmpty()) {
             WebSocket.open(exchange, quietBytes, null, socket -> new TradingStream(socket, options, session));
         } else {
@@ -119,10 +119,10 @@ final class TradingStream implements WebSocket.Stream, ReportListener, StreamCal
     @Override
     public void onMessage(ByteBuf message) {
         int length = message.readableBytes();
-        message.readBytes(shift.scratch, 0, length);
+        message.readBytes(thread.scratch, 0, length);
         try {
-            List<Fields> plain = shift.plainJson.parse(shift.scratch, length);
-            List<Fields> operations = plain != null ? plain : Fields.parse(shift.scratch, length, true);
+            List<Fields> plain = thread.plainJson.parse(thread.scratch, length);
+            List<Fields> operations = plain != null ? plain : Fields.parse(thread.scratch, length, true);
             operations.removeIf(this::serveIfRenewal);
             backlog.add(operations, length);
         } catch (HttpError e) {
@@ -175,7 +175,7 @@ final class TradingStream implements WebSocket.Stream, ReportListener, StreamCal
         backlog.clear();
         calls.close();
         // Not from inside one of the client's own calls, which would go on with a stopped client.
-        shift.loop.atEndOfTurn(() -> socket.attempt(session.isEmpty() ? client::endSession : client::close));
+        thread.loop.atEndOfTurn(() -> socket.attempt(session.isEmpty() ? client::endSession : client::close));
     }
 
     @Override
@@ -210,7 +210,7 @@ final class TradingStream implements WebSocket.Stream, ReportListener, StreamCal
         cursor = reached;
         if (!notices.isEmpty()) {
             sendReports();
-        } else if (reports.size() == 0 && client.isReady() && toldCursor.isOutdatedBy(reached, shift.nanos())) {
+        } else if (reports.size() == 0 && client.isReady() && toldCursor.isOutdatedBy(reached, thread.nanos())) {
             startMessage();
         }
     }
@@ -228,7 +228,7 @@ final class TradingStream implements WebSocket.Stream, ReportListener, StreamCal
     public boolean onGap(Gap gap) {
         if (socket.isOpen()) {
             sendReports();
-            socket.send(Reports.writeGap(gap, markets(), shift.json().object().text("type", "gap"))
+            socket.send(Reports.writeGap(gap, markets(), thread.json().object().text("type", "gap"))
                     .endObject());
         }
         return true;
@@ -262,11 +262,11 @@ final class TradingStream implements WebSocket.Stream, ReportListener, StreamCal
 
     /** The client may be using another gateway, which is ahead of this one or behind it. */
     private Markets markets() {
-        return shift.markets().orLater(client.markets());
+        return thread.markets().orLater(client.markets());
     }
 
     private void onReady() {
-        socket.send(withCursor(shift.json()
+        socket.send(withCursor(thread.json()
                 .object()
                 .text("type", "ready")
                 .number("history", client.markets().listing().history())));
@@ -346,7 +346,7 @@ final class TradingStream implements WebSocket.Stream, ReportListener, StreamCal
     public int reply(Operation operation, Fields fields, Calls.Body body) {
         sendReports();
         Json out = startReply("reply", fields).word("op", operation);
-        body.accept(shift.markets(), out);
+        body.accept(thread.markets(), out);
         socket.send(out.endObject());
         return out.size();
     }
@@ -366,8 +366,8 @@ final class TradingStream implements WebSocket.Stream, ReportListener, StreamCal
 
     /** An error costs more than an order, and no rate limit of funds sees it. */
     private void countMistake() {
-        if (shift.nanos() - mistakesSinceNanos > MISTAKES_NANOS) {
-            mistakesSinceNanos = shift.nanos();
+        if (thread.nanos() - mistakesSinceNanos > MISTAKES_NANOS) {
+            mistakesSinceNanos = thread.nanos();
             mistakes = 0;
         }
         if (++mistakes > Limits.MISTAKES) {
@@ -376,7 +376,7 @@ final class TradingStream implements WebSocket.Stream, ReportListener, StreamCal
     }
 
     private Json startReply(String type, Fields fields) {
-        Json out = shift.json().object().text("type", type);
+        Json out = thread.json().object().text("type", type);
         fields.echo(Field.ID, out);
         return out;
     }
@@ -397,7 +397,7 @@ final class TradingStream implements WebSocket.Stream, ReportListener, StreamCal
     public void awaitEndOfTurn() {
         if (!turnPending) {
             turnPending = true;
-            shift.loop.atEndOfTurn(endTurn);
+            thread.loop.atEndOfTurn(endTurn);
         }
     }
 
@@ -428,7 +428,7 @@ final class TradingStream implements WebSocket.Stream, ReportListener, StreamCal
 
     private Json withCursor(Json message) {
         ReportCursor reached = cursor == null ? client.cursor() : cursor;
-        toldCursor.onTold(reached, shift.nanos());
-        return shift.cursors.write(reached, message).endObject();
+        toldCursor.onTold(reached, thread.nanos());
+        return thread.cursors.write(reached, message).endObject();
     }
 }

@@ -17,7 +17,7 @@ public final class WebApi implements ApiServer {
     private final ConnectionShares shares = new ConnectionShares(MAX_CONNECTIONS);
     private final LedgerPages ledger;
     private final MarketPolls marketPolls;
-    private final Map<ApiLoop, ThreadContext> shifts = new ConcurrentHashMap<>();
+    private final Map<ApiLoop, ThreadContext> threads = new ConcurrentHashMap<>();
 
     /** {@code more} are served beside the trading API, which has {@code /openapi.json} and {@code /v1/}. */
     public WebApi(ApiServers apis, LedgerSource source, List<Route> more) {
@@ -34,8 +34,8 @@ public final class WebApi implements ApiServer {
 
     @Override
     public void accept(Channel channel, ApiLoop loop) {
-        ThreadContext shift = shifts.computeIfAbsent(
+        ThreadContext thread = threads.computeIfAbsent(
                 loop, _ -> new ThreadContext(loop, routes, prices, ledger, marketPolls, channel.eventLoop()));
-        new HttpConnection(shift, shares, channel).start();
+        new HttpConnection(thread, shares, channel).start();
     }
 }

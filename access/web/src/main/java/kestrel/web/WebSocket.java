@@ -113,7 +113,7 @@ final class WebSocket extends ChannelInboundHandlerAdapter implements ThreadCont
         }
     }
 
-    final ThreadContext shift;
+    final ThreadContext thread;
     final Login login;
     private final Channel channel;
     private final Footprint footprint;
@@ -142,12 +142,12 @@ final class WebSocket extends ChannelInboundHandlerAdapter implements ThreadCont
 
     private boolean closed;
 
-    private WebSocket(ThreadContext shift, Login login, Channel channel, Footprint footprint) {
+    private WebSocket(ThreadContext thread, Login login, Channel channel, Footprint footprint) {
         this.footprint = footprint;
-        this.shift = shift;
+        this.thread = thread;
         this.login = login;
         this.channel = channel;
-        heardNanos = shift.nanos();
+        heardNanos = thread.nanos();
     }
 
     /**
@@ -185,7 +185,7 @@ final class WebSocket extends ChannelInboundHandlerAdapter implements ThreadCont
         }
         Channel channel = exchange.connection.channel;
         WebSocket socket =
-                new WebSocket(exchange.connection.shift, exchange.login(), channel, exchange.connection.footprint);
+                new WebSocket(exchange.connection.thread, exchange.login(), channel, exchange.connection.footprint);
         exchange.connection.leave(quietBytes);
         socket.footprint.handOver(() -> socket.attempt(socket::evict));
         if (withhold) {
@@ -205,7 +205,7 @@ final class WebSocket extends ChannelInboundHandlerAdapter implements ThreadCont
         var _ = new WebSocketServerHandshaker13(request.uri(), subprotocol, FRAMES).handshake(channel, upgrade);
         channel.pipeline().addLast(socket.new Fragments(), socket);
         channel.config().setAutoRead(true);
-        socket.shift.watch(socket, channel);
+        socket.thread.watch(socket, channel);
         socket.attempt(() -> socket.stream = streams.apply(socket));
     }
 
@@ -254,7 +254,7 @@ final class WebSocket extends ChannelInboundHandlerAdapter implements ThreadCont
         } else if (stoppingNanos != NEVER
                 && !closing
                 && stream != null
-                && (stream.hasServedAll() || shift.nanos() - stoppingNanos > Limits.STOPPING_NANOS)) {
+                && (stream.hasServedAll() || thread.nanos() - stoppingNanos > Limits.STOPPING_NANOS)) {
             close(HttpError.stopping());
         }
     }
@@ -304,7 +304,7 @@ final class WebSocket extends ChannelInboundHandlerAdapter implements ThreadCont
     }
 
     void close(Throwable cause) {
-        HttpError error = shift.explain(cause);
+        HttpError error = thread.explain(cause);
         if (end() && channel.isOpen()) {
             Json last = new Json()
                     .object()
@@ -325,12 +325,12 @@ final class WebSocket extends ChannelInboundHandlerAdapter implements ThreadCont
             confirmCloseIfServed();
         }
         if (closed) {
-            boolean isRevoked = !shift.loop.apis().directory().isCurrent(login);
+            boolean isRevoked = !thread.loop.apis().directory().isCurrent(login);
             if ((isRevoked && nowNanos - heardNanos > Limits.LINGER_NANOS)
                     || footprint.hasIdled(nowNanos, heardNanos, true, Limits.SILENCE_NANOS)) {
                 ApiServers.shut(channel);
             }
-        } else if (!shift.loop.apis().directory().isCurrent(login)) {
+        } else if (!thread.loop.apis().directory().isCurrent(login)) {
             close(new HttpError(401, "bad_key", "the key was changed or revoked"));
         } else if (withheld != null) {
             if (nowNanos - heardNanos > Limits.UPGRADE_NANOS) {
@@ -362,7 +362,7 @@ final class WebSocket extends ChannelInboundHandlerAdapter implements ThreadCont
             if (withheld != null) {
                 close(HttpError.malformed(WAIT_FOR_UPGRADE));
             } else if (!closed && !closing && stream != null && message instanceof WebSocketFrame frame) {
-                heardNanos = shift.nanos();
+                heardNanos = thread.nanos();
                 stream.onHeard(allowedSilenceNanos());
                 onFrame(frame, stream);
             }
@@ -376,7 +376,7 @@ final class WebSocket extends ChannelInboundHandlerAdapter implements ThreadCont
     @Override
     public void userEventTriggered(ChannelHandlerContext context, Object event) {
         if (ApiServer.STOPPING.equals(event)) {
-            stoppingNanos = shift.nanos();
+            stoppingNanos = thread.nanos();
             attempt(this::confirmCloseIfServed);
         }
     }
@@ -385,7 +385,7 @@ final class WebSocket extends ChannelInboundHandlerAdapter implements ThreadCont
     public void channelWritabilityChanged(ChannelHandlerContext context) {
         if (isWritable() && stream != null) {
             Stream waiting = stream;
-            shift.loop.atEndOfTurn(() -> attempt(waiting::onWritable));
+            thread.loop.atEndOfTurn(() -> attempt(waiting::onWritable));
         }
     }
 
@@ -393,7 +393,7 @@ final class WebSocket extends ChannelInboundHandlerAdapter implements ThreadCont
     public void channelInactive(ChannelHandlerContext context) {
         if (closing && !closed) {
             // Many clients hang up right behind their close frame, and what they sent before it is still served.
-            shift.watchOn(this);
+            thread.watchOn(this);
         } else {
             end();
         }
@@ -417,7 +417,7 @@ final class WebSocket extends ChannelInboundHandlerAdapter implements ThreadCont
     }
 
     private void ping() {
-        pingedNanos = shift.nanos();
+        pingedNanos = thread.nanos();
         write(nextPing());
     }
 
@@ -481,7 +481,7 @@ final class WebSocket extends ChannelInboundHandlerAdapter implements ThreadCont
                 footprint.outliveChannel(true);
                 confirmCloseIfServed();
             }
-            case TextWebSocketFrame text when !shift.isUtf8(text.content()) -> close(brokenFrame());
+            case TextWebSocketFrame text when !thread.isUtf8(text.content()) -> close(brokenFrame());
             default -> {
                 if (stoppingNanos == NEVER) {
                     served.onMessage(frame.content());
@@ -521,7 +521,7 @@ final class WebSocket extends ChannelInboundHandlerAdapter implements ThreadCont
         footprint.count();
         if (!flushDue) {
             flushDue = true;
-            shift.loop.atEndOfTurn(flush);
+            thread.loop.atEndOfTurn(flush);
         }
     }
 
@@ -549,9 +549,9 @@ final class WebSocket extends ChannelInboundHandlerAdapter implements ThreadCont
         closed = true;
         footprint.outliveChannel(false);
         if (!channel.isOpen()) {
-            shift.forget(this);
+            thread.forget(this);
         }
-        heardNanos = shift.nanos();
+        heardNanos = thread.nanos();
         release();
         pauseReading(false);
         if (stream != null) {
@@ -562,8 +562,8 @@ final class WebSocket extends ChannelInboundHandlerAdapter implements ThreadCont
 
     private void sayGoodbye(CloseWebSocketFrame frame) {
         var _ = channel.writeAndFlush(frame).addListener(_ -> {
-            heardNanos = shift.nanos();
-            shift.endOutput(channel);
+            heardNanos = thread.nanos();
+            thread.endOutput(channel);
         });
     }
 }

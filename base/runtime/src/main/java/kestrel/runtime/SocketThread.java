@@ -27,7 +27,7 @@ final class SocketThread {
     private final LoopChannel outward;
     private final LoopChannel homeward;
     /** Sockets that have been sent to in this turn, or that have not yet taken it all. */
-    private final List<Far> watched = new ArrayList<>();
+    private final List<SocketEnd> watched = new ArrayList<>();
 
     SocketThread(EventLoop home, String name, EventLoop.Options options) {
         this.home = home;
@@ -46,9 +46,9 @@ final class SocketThread {
     }
 
     void adopt(Channel accepted, Connection.Listener listener, @Nullable TlsContext tls) {
-        Near near = new Near(listener);
+        HomeEnd homeEnd = new HomeEnd(listener);
         // Each end is made by the thread that writes to it, or the two would share a line of the cache.
-        outward.task(() -> away.sockets().accept(accepted, new Far(near), tls));
+        outward.task(() -> away.sockets().accept(accepted, new SocketEnd(homeEnd), tls));
     }
 
     /** Takes over a listening socket. */
@@ -68,7 +68,7 @@ final class SocketThread {
 
     private long step(long nowNanos) {
         dispatchHomeward();
-        watched.removeIf(Far::flushAndReport);
+        watched.removeIf(SocketEnd::flushAndReport);
         return watched.isEmpty() ? Agent.IDLE : nowNanos + RECHECK_NANOS;
     }
 
@@ -79,31 +79,31 @@ final class SocketThread {
     }
 
     /** A connection as the home loop sees it. As an addressee it takes what the peer has sent. */
-    private final class Near extends LoopChannel.Sender implements Connection, LoopChannel.Addressee {
+    private final class HomeEnd extends LoopChannel.Sender implements Connection, LoopChannel.Addressee {
         final Connection.Listener listener;
-        private @Nullable Far far;
+        private @Nullable SocketEnd socketEnd;
         boolean closed;
         volatile long bytesAtSocket;
 
-        Near(Connection.Listener listener) {
+        HomeEnd(Connection.Listener listener) {
             super(outward);
             this.listener = listener;
         }
 
-        void open(Far opened) {
-            far = opened;
+        void open(SocketEnd opened) {
+            socketEnd = opened;
             listener.onOpen(this);
         }
 
-        private Far far() {
-            return Objects.requireNonNull(far);
+        private SocketEnd socketEnd() {
+            return Objects.requireNonNull(socketEnd);
         }
 
         @Override
         public void send(byte[] bytes, int offset, int length) {
             home.requireOwnThread();
             if (!closed) {
-                sendTo(far(), bytes, offset, length);
+                sendTo(socketEnd(), bytes, offset, length);
             }
         }
 
@@ -120,25 +120,25 @@ final class SocketThread {
 
         @Override
         public void limitFrames(int maxBytes) {
-            outward.task(() -> far().socket().limitFrames(maxBytes));
+            outward.task(() -> socketEnd().socket().limitFrames(maxBytes));
         }
 
         @Override
         public void meterFrames(MemoryBudget.Meter meter) {
-            outward.task(() -> far().socket().meterFrames(meter));
+            outward.task(() -> socketEnd().socket().meterFrames(meter));
         }
 
         @Override
         public void pauseReading(boolean paused) {
             home.requireOwnThread();
-            outward.task(() -> far().socket().pauseReading(paused));
+            outward.task(() -> socketEnd().socket().pauseReading(paused));
         }
 
         @Override
         public void close() {
             home.requireOwnThread();
             closed = true;
-            outward.task(() -> far().socket().close());
+            outward.task(() -> socketEnd().socket().close());
         }
 
         @Override
@@ -157,14 +157,14 @@ final class SocketThread {
     }
 
     /** The socket's listener on this thread. As an addressee it takes what the home loop has sent. */
-    private final class Far implements Connection.Listener, LoopChannel.Addressee {
-        private final Near near;
+    private final class SocketEnd implements Connection.Listener, LoopChannel.Addressee {
+        private final HomeEnd homeEnd;
         private @Nullable Connection socket;
         private boolean isWatched;
         private long reportedBytes;
 
-        Far(Near near) {
-            this.near = near;
+        SocketEnd(HomeEnd homeEnd) {
+            this.homeEnd = homeEnd;
         }
 
         Connection socket() {
@@ -174,12 +174,12 @@ final class SocketThread {
         @Override
         public void onOpen(Connection opened) {
             socket = opened;
-            homeward.task(() -> near.open(this));
+            homeward.task(() -> homeEnd.open(this));
         }
 
         @Override
         public void onFrame(byte[] bytes, int offset, int length) {
-            homeward.frame(near, bytes, offset, length);
+            homeward.frame(homeEnd, bytes, offset, length);
             if (homeward.isFull()) {
                 dispatchHomeward();
             }
@@ -187,7 +187,7 @@ final class SocketThread {
 
         @Override
         public void onClose(String cause) {
-            homeward.task(() -> near.lost(cause));
+            homeward.task(() -> homeEnd.lost(cause));
         }
 
         @Override
@@ -205,7 +205,7 @@ final class SocketThread {
             long unsent = socket().unsentBytes();
             if (unsent != reportedBytes) {
                 reportedBytes = unsent;
-                near.bytesAtSocket = unsent;
+                homeEnd.bytesAtSocket = unsent;
             }
             isWatched = unsent > 0;
             return !isWatched;

@@ -39,24 +39,24 @@ final class ApiDrill {
         int room;
         int sent;
 
-        Trader(ApiKind api, ApiEndpoints entrance, ClientContext seat) {
+        Trader(ApiKind api, ApiEndpoints endpoints, ClientContext clientContext) {
             room = api == ApiKind.HTTP ? MAX_OUTSTANDING_POSTS : MAX_OUTSTANDING;
-            client = api.connect(entrance, seat);
+            client = api.connect(endpoints, clientContext);
         }
     }
 
     /** @param reader reads balances for the APIs that have no message for it */
     ApiDrill(EventLoop loop, ClusterFolder folder, Listing listing, Client reader) {
-        ApiEndpoints entrance = new ApiEndpoints(ApiKind.ALL, folder, folder.members(Role.GATEWAY), listing);
+        ApiEndpoints endpoints = new ApiEndpoints(ApiKind.ALL, folder, folder.members(Role.GATEWAY), listing);
         int gateways = folder.gateways().size();
         accountsEach = Math.ceilDiv(Script.ACCOUNTS - FIRST_ACCOUNT + 1, DOORS.size() * gateways);
         for (int i = 0; i < DOORS.size() * gateways; i++) {
             int number = i;
             long first = FIRST_ACCOUNT + i * accountsEach;
             Accounts.Slice accounts = new Accounts.Slice(first, first + accountsEach - 1, 1, 0);
-            ClientContext seat = new ClientContext(
+            ClientContext clientContext = new ClientContext(
                     loop, i, accounts, report -> onReport(number, report), () -> reader, () -> reader, endOfTurn::add);
-            traders.add(new Trader(DOORS.get(i / gateways), entrance, seat));
+            traders.add(new Trader(DOORS.get(i / gateways), endpoints, clientContext));
         }
     }
 

@@ -26,7 +26,7 @@ class ApiDrillTest {
                     .isTrue();
         }
         played.join();
-        assertThat(threads()).doesNotContainAnyElementsOf(DOOR_THREADS).doesNotContain("doors", "stand-in");
+        assertThat(threads()).doesNotContainAnyElementsOf(DOOR_THREADS).doesNotContain("api-accepts", "stand-in");
     }
 
     private static List<String> threads() {

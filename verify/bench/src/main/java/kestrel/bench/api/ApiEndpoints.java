@@ -87,20 +87,20 @@ public final class ApiEndpoints {
                 .filter(Objects::nonNull)
                 .toList();
         if (addresses.isEmpty()) {
-            throw new CommandException("no gateway of the cluster file has that door");
+            throw new CommandException("no gateway of the cluster file has that API");
         }
         return addresses;
     }
 
-    /** Starts to connect on the seat's thread, with TLS if the cluster has it. A failure closes the channel. */
-    ChannelFuture dial(ClientContext seat, Address address, ChannelHandler... handlers) {
+    /** Starts to connect on the client's thread, with TLS if the cluster has it. A failure closes the channel. */
+    ChannelFuture dial(ClientContext clientContext, Address address, ChannelHandler... handlers) {
         Channel channel = Transport.best().newSocket();
         channel.config().setOption(ChannelOption.TCP_NODELAY, true);
         if (tls != null) {
             channel.pipeline().addLast(tls.newHandler(channel.alloc(), address.host(), address.port()));
         }
         channel.pipeline().addLast(handlers);
-        var _ = seat.loop().netty().register(channel);
+        var _ = clientContext.loop().netty().register(channel);
         return channel.connect(new InetSocketAddress(address.host(), address.port()))
                 .addListener(result -> {
                     if (!result.isSuccess()) {

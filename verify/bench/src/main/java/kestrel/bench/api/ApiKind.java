@@ -38,12 +38,12 @@ public enum ApiKind {
         return each().stream().map(api -> this == MIXED ? 1 : api.defaultRate).toList();
     }
 
-    public ApiClient connect(ApiEndpoints entrance, ClientContext seat) {
+    public ApiClient connect(ApiEndpoints endpoints, ClientContext clientContext) {
         return switch (this) {
-            case BINARY -> new BinaryClient(seat.binary().get());
-            case HTTP -> new HttpClient(entrance, seat);
-            case WEBSOCKET -> new WebSocketClient(entrance, seat);
-            case FIX -> new FixClient(entrance, seat);
+            case BINARY -> new BinaryClient(clientContext.binary().get());
+            case HTTP -> new HttpClient(endpoints, clientContext);
+            case WEBSOCKET -> new WebSocketClient(endpoints, clientContext);
+            case FIX -> new FixClient(endpoints, clientContext);
             case ALL, MIXED -> throw new IllegalArgumentException("a connection has one API");
         };
     }

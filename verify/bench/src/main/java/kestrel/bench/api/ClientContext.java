@@ -27,7 +27,7 @@ public record ClientContext(
     /** Netty swallows what a handler throws, so handlers end the run through this. */
     public void fail(Throwable cause) {
         loop.post(() -> {
-            throw new IllegalStateException("a client of a door has failed: " + cause, cause);
+            throw new IllegalStateException("a client of an API has failed: " + cause, cause);
         });
     }
 }

@@ -19,9 +19,9 @@ final class HttpClient extends StreamClient {
     private final HttpPool pool;
     private final Map<OpenRequests.Id, Open> lastOfOrder = new HashMap<>();
 
-    HttpClient(ApiEndpoints entrance, ClientContext seat) {
-        super(entrance, seat);
-        pool = new HttpPool(entrance, seat);
+    HttpClient(ApiEndpoints endpoints, ClientContext clientContext) {
+        super(endpoints, clientContext);
+        pool = new HttpPool(endpoints, clientContext);
     }
 
     @Override
@@ -94,7 +94,7 @@ final class HttpClient extends StreamClient {
 
         @Override
         public void writeBody(TextBuffer body) {
-            wording.write(open.request, body.put('{'));
+            codec.write(open.request, body.put('{'));
         }
 
         @Override
@@ -105,13 +105,13 @@ final class HttpClient extends StreamClient {
         /** A refusal speaks only for its own copy. While another may be on its way, only a final answer will do. */
         @Override
         public void onAnswer(int status, byte[] body) {
-            Report answer = wording.read(new JsonScanner().wrap(body));
+            Report answer = codec.read(new JsonScanner().wrap(body));
             open.inDoubt |= answer.event == Event.UNKNOWN;
             if (isRetryable(status, body) && open.inDoubt) {
                 if (!open.answered) {
                     pool.submitLater(this);
                 }
-            } else if (!wording.lacksLocked) {
+            } else if (!codec.lacksLocked) {
                 // Otherwise the stream's copy of the answer is awaited, since the checker needs that figure.
                 requests.answer(open, answer);
             }
@@ -139,7 +139,7 @@ final class HttpClient extends StreamClient {
             if (isRetryable(status, body)) {
                 pool.submitLater(this);
             } else {
-                rows.complete(wording.balances(JsonCodec.JSON.readTree(body)));
+                rows.complete(codec.balances(JsonCodec.JSON.readTree(body)));
             }
         }
     }

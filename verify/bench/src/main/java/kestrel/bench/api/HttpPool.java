@@ -35,8 +35,8 @@ final class HttpPool {
     private static final int MAX_ANSWER_BYTES = 1 << 20;
     private static final long REDIAL_MILLIS = 10;
 
-    private final ApiEndpoints entrance;
-    private final ClientContext seat;
+    private final ApiEndpoints endpoints;
+    private final ClientContext clientContext;
     private final String headers;
     private final ArrayDeque<Job> queue = new ArrayDeque<>();
     private final ArrayDeque<Line> idle = new ArrayDeque<>();
@@ -46,10 +46,10 @@ final class HttpPool {
     private @Nullable Address gateway;
     private int dialling;
 
-    HttpPool(ApiEndpoints entrance, ClientContext seat) {
-        this.entrance = entrance;
-        this.seat = seat;
-        headers = " HTTP/1.1\r\nHost: gateway\r\nAuthorization: " + entrance.authorization()
+    HttpPool(ApiEndpoints endpoints, ClientContext clientContext) {
+        this.endpoints = endpoints;
+        this.clientContext = clientContext;
+        headers = " HTTP/1.1\r\nHost: gateway\r\nAuthorization: " + endpoints.authorization()
                 + "\r\nContent-Type: application/json\r\nContent-Length: ";
     }
 
@@ -70,7 +70,10 @@ final class HttpPool {
     }
 
     private void later(Runnable task) {
-        var _ = seat.loop().netty().schedule(() -> seat.loop().post(task), REDIAL_MILLIS, TimeUnit.MILLISECONDS);
+        var _ = clientContext
+                .loop()
+                .netty()
+                .schedule(() -> clientContext.loop().post(task), REDIAL_MILLIS, TimeUnit.MILLISECONDS);
     }
 
     private void dispatch() {
@@ -89,10 +92,14 @@ final class HttpPool {
         private boolean connected;
 
         Line(Address address) {
-            ChannelFuture dial = entrance.dial(
-                    seat, address, new HttpResponseDecoder(), new HttpObjectAggregator(MAX_ANSWER_BYTES), this);
+            ChannelFuture dial = endpoints.dial(
+                    clientContext,
+                    address,
+                    new HttpResponseDecoder(),
+                    new HttpObjectAggregator(MAX_ANSWER_BYTES),
+                    this);
             channel = dial.channel();
-            var _ = dial.addListener(result -> seat.loop().post(() -> {
+            var _ = dial.addListener(result -> clientContext.loop().post(() -> {
                 if (result.isSuccess() && lines.contains(this)) {
                     connected = true;
                     dialling--;
@@ -143,7 +150,7 @@ final class HttpPool {
                 answered.onAnswer(answer.status().code(), ByteBufUtil.getBytes(answer.content()));
                 becomeIdle();
             } catch (RuntimeException e) {
-                seat.fail(e);
+                clientContext.fail(e);
             }
         }
 

@@ -70,9 +70,9 @@ final class PrivateStream {
     private static final int HANDSHAKE_BYTES = 1 << 16;
 
     final CompletableFuture<Boolean> whenReady = new CompletableFuture<>();
-    private final ApiEndpoints entrance;
-    private final ClientContext seat;
-    private final JsonCodec wording;
+    private final ApiEndpoints endpoints;
+    private final ClientContext clientContext;
+    private final JsonCodec codec;
     private final Owner owner;
     private final List<Address> gateways;
     private final String session = UUID.randomUUID().toString();
@@ -96,15 +96,16 @@ final class PrivateStream {
 
     private boolean stopped;
 
-    PrivateStream(ApiEndpoints entrance, ClientContext seat, JsonCodec wording, Owner owner) {
-        this.entrance = entrance;
-        this.seat = seat;
-        this.wording = wording;
+    PrivateStream(ApiEndpoints endpoints, ClientContext clientContext, JsonCodec codec, Owner owner) {
+        this.endpoints = endpoints;
+        this.clientContext = clientContext;
+        this.codec = codec;
         this.owner = owner;
-        gateways = entrance.addresses(Endpoints::http);
-        gateway = seat.number() % gateways.size();
-        seat.loop().post(this::dial);
-        var _ = seat.loop()
+        gateways = endpoints.addresses(Endpoints::http);
+        gateway = clientContext.number() % gateways.size();
+        clientContext.loop().post(this::dial);
+        var _ = clientContext
+                .loop()
                 .netty()
                 .scheduleWithFixedDelay(
                         this::pingIfIdle,
@@ -172,7 +173,7 @@ final class PrivateStream {
         } catch (ChannelException e) {
             // The process has no file left, until some other connection closes.
             problem = address() + ": " + e.getMessage();
-            var _ = seat.loop().netty().schedule(this::dial, backOffMillis(), TimeUnit.MILLISECONDS);
+            var _ = clientContext.loop().netty().schedule(this::dial, backOffMillis(), TimeUnit.MILLISECONDS);
         }
     }
 
@@ -184,7 +185,7 @@ final class PrivateStream {
     private void watchSoon() {
         if (!watching) {
             watching = true;
-            var _ = seat.loop().netty().schedule(this::watch, WATCH_MILLIS, TimeUnit.MILLISECONDS);
+            var _ = clientContext.loop().netty().schedule(this::watch, WATCH_MILLIS, TimeUnit.MILLISECONDS);
         }
     }
 
@@ -214,26 +215,27 @@ final class PrivateStream {
         private int unansweredWatches;
 
         Line() {
-            Accounts.Slice slice = seat.accounts();
+            Accounts.Slice slice = clientContext.accounts();
             String query = "?session=" + session + "&accounts=" + slice.first() + "-" + slice.last()
                     + (cursor.length == 0 ? "" : "&cursor=" + new String(cursor, StandardCharsets.US_ASCII));
             var config = WebSocketClientProtocolConfig.newBuilder()
                     .webSocketUri("ws://gateway/v1/stream" + query)
                     .customHeaders(
-                            new DefaultHttpHeaders().set(HttpHeaderNames.AUTHORIZATION, entrance.authorization()))
+                            new DefaultHttpHeaders().set(HttpHeaderNames.AUTHORIZATION, endpoints.authorization()))
                     .maxFramePayloadLength(Integer.MAX_VALUE)
                     .dropPongFrames(false)
                     .withUTF8Validator(false)
                     .build();
-            channel = entrance.dial(
-                            seat,
+            channel = endpoints
+                    .dial(
+                            clientContext,
                             address(),
                             new HttpClientCodec(),
                             new HttpObjectAggregator(HANDSHAKE_BYTES),
                             new WebSocketClientProtocolHandler(config),
                             this)
                     .channel();
-            var _ = channel.closeFuture().addListener(_ -> seat.loop().post(this::moveOn));
+            var _ = channel.closeFuture().addListener(_ -> clientContext.loop().post(this::moveOn));
         }
 
         /** Returns whether it still waits for anything. */
@@ -269,7 +271,7 @@ final class PrivateStream {
                     onMessage(frame.content());
                 }
             } catch (RuntimeException e) {
-                seat.fail(e);
+                clientContext.fail(e);
             }
         }
 
@@ -287,7 +289,8 @@ final class PrivateStream {
                 // After a loss any other gateway is tried, so that one neighbour does not get the whole crowd.
                 int steps = ready ? ThreadLocalRandom.current().nextInt(1, Math.max(2, gateways.size())) : 1;
                 gateway = (gateway + steps) % gateways.size();
-                var _ = seat.loop()
+                var _ = clientContext
+                        .loop()
                         .netty()
                         .schedule(PrivateStream.this::dial, ready ? 0 : backOffMillis(), TimeUnit.MILLISECONDS);
             }
@@ -321,9 +324,9 @@ final class PrivateStream {
 
         private void readReports() {
             while (in.hasMember()) {
-                Report report = wording.read(in);
+                Report report = codec.read(in);
                 // A stream takes whole ranges, and a sender may have only one partition's accounts in its own.
-                if (seat.accounts().contains(report.account)) {
+                if (clientContext.accounts().contains(report.account)) {
                     owner.onReport(report);
                 }
             }

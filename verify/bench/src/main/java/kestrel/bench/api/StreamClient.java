@@ -5,16 +5,16 @@ import kestrel.protocol.Request;
 
 /** What the clients of HTTP and WebSocket share: results come over the private stream. */
 abstract class StreamClient implements ApiClient, PrivateStream.Owner {
-    final ClientContext seat;
-    final JsonCodec wording;
+    final ClientContext clientContext;
+    final JsonCodec codec;
     final OpenRequests requests;
     final PrivateStream stream;
 
-    StreamClient(ApiEndpoints entrance, ClientContext seat) {
-        this.seat = seat;
-        wording = new JsonCodec(entrance);
-        requests = new OpenRequests(seat.listener(), this::onAnswered);
-        stream = new PrivateStream(entrance, seat, wording, this);
+    StreamClient(ApiEndpoints endpoints, ClientContext clientContext) {
+        this.clientContext = clientContext;
+        codec = new JsonCodec(endpoints);
+        requests = new OpenRequests(clientContext.listener(), this::onAnswered);
+        stream = new PrivateStream(endpoints, clientContext, codec, this);
     }
 
     abstract void onOffered(OpenRequests.Open request);

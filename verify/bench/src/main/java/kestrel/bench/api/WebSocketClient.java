@@ -16,13 +16,13 @@ final class WebSocketClient extends StreamClient {
 
     private final TextBuffer batch = new TextBuffer(1024);
 
-    WebSocketClient(ApiEndpoints entrance, ClientContext seat) {
-        super(entrance, seat);
+    WebSocketClient(ApiEndpoints endpoints, ClientContext clientContext) {
+        super(endpoints, clientContext);
     }
 
     @Override
     public CompletableFuture<List<Balance>> balances(long account) {
-        return stream.call("\"op\":\"balances\",\"account\":" + account).thenApply(wording::balances);
+        return stream.call("\"op\":\"balances\",\"account\":" + account).thenApply(codec::balances);
     }
 
     @Override
@@ -39,7 +39,7 @@ final class WebSocketClient extends StreamClient {
     @Override
     public void onReport(Report report) {
         // A repeat's answer leaves out what was locked, but the stream has the first copy's too.
-        if (wording.lacksLocked) {
+        if (codec.lacksLocked) {
             return;
         }
         Open open = report.event == Event.UNKNOWN ? requests.find(report) : null;
@@ -56,14 +56,14 @@ final class WebSocketClient extends StreamClient {
             return;
         }
         if (batch.size() == 0) {
-            seat.endOfTurn().execute(this::flush);
+            clientContext.endOfTurn().execute(this::flush);
         }
         batch.put(batch.size() == 0 ? '[' : ',')
                 .ascii("{\"op\":\"")
                 .ascii(Words.of(open.request.action))
                 .ascii("\",");
         batch.ascii(open.inDoubt && !open.request.cancels() ? "\"resent\":true," : "");
-        wording.write(open.request, batch);
+        codec.write(open.request, batch);
         if (batch.size() >= FULL_MESSAGE_BYTES) {
             flush();
         }

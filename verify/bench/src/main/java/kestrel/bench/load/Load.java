@@ -58,11 +58,12 @@ public final class Load implements Generators {
             int firstThread,
             int threads,
             BiFunction<Credential, Integer, ClientOptions> options,
-            ApiEndpoints entrance,
+            ApiEndpoints endpoints,
             Origin origin) {
         // Quotes' ids must lie above those of any earlier run.
-        long firstId =
-                plan.traffic().workload() == Workload.QUOTES ? System.currentTimeMillis() * 10_000 : entrance.firstId();
+        long firstId = plan.traffic().workload() == Workload.QUOTES
+                ? System.currentTimeMillis() * 10_000
+                : endpoints.firstId();
         nextChoreId += firstId;
         requireFiles((long) plan.connections() * threads / plan.threads());
         this.plan = plan;
@@ -77,7 +78,7 @@ public final class Load implements Generators {
                     LoopThread.start("sender-" + i, EventLoop.Options.defaults().withSpin(plan.spin()), loop -> {
                         TUNER.favour(loop, false);
                         sender.complete(
-                                new Sender(loop, connections, entrance, traffic, origin, pairs, plan.pauseNanos()));
+                                new Sender(loop, connections, endpoints, traffic, origin, pairs, plan.pauseNanos()));
                         return sender.join();
                     });
             lanes.add(new Lane(thread, sender.join()));

@@ -80,7 +80,7 @@ final class Sender implements Agent, ReportListener {
     Sender(
             EventLoop loop,
             Connections.Plan plan,
-            ApiEndpoints entrance,
+            ApiEndpoints endpoints,
             Traffic traffic,
             Origin origin,
             int pairs,
@@ -90,7 +90,7 @@ final class Sender implements Agent, ReportListener {
         stock = new Stock(traffic);
         this.origin = origin;
         meter = new Meter(pairs);
-        connections = new Connections(loop, plan, entrance, this);
+        connections = new Connections(loop, plan, endpoints, this);
     }
 
     /** Until this is called, events only move the origin. */

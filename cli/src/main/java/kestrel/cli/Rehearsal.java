@@ -64,6 +64,9 @@ public final class Rehearsal {
     private boolean playAll() {
         List<LoopThread> nodes = start();
         boolean passed = deposit() && sendWhileAClientIsAway();
+        // An operator's first action would otherwise hold up each process that reads it for 20 ms, to link the code for
+        // that.
+        run("hand-over", "--timeout=5");
         nodes.forEach(LoopThread::close);
         // Again, for the code that recovers.
         nodes = start();

@@ -31,6 +31,7 @@ Why Kestrel is as it is: each problem, the options tried, and the wrong guesses.
 | [The failure detector](failure-detector.md) | How soon can a silent leader be suspected, and how is a vote made quick? |
 | [Silent replicas](silent-replicas.md) | What is the floor for each kind of silent failure, and how do streams come near it? |
 | [Failover](failover.md) | Where did it still lose time: at 1,000 machines, with a member out, after a kill? |
+| [Free returns](free-returns.md) | Why did a process that came back hold up the others, and what is left of a failure's gap? |
 | [Undo](undo.md) | How does a deposed leader take back what did not commit, and what does that cost each request? |
 | [The step of the rules](rules-step.md) | How do rules change while old logs still replay? |
 

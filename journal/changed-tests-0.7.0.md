@@ -39,6 +39,7 @@ A fault test may be replaced only by one as strict, and someone other than its a
 | `QuoteRulesTest`, `QuotePromisesTest` | A level whose lock is short must keep the lots that fit, where it had to be left out |
 | Two cases of `FixCopiesTest` | They had parts of a mass cancel refused by the key's rate, which one that takes an order now passes. They first use up the allowance for those that find none. Their checks are unchanged |
 | `ResentTest`'s upgrade from 0.5 | Its order is placed after going back to the old rules, and not before, since the new rules put it in tables that the old ones lack |
+| `SilenceCostTest`'s noisy leaders | They were staged only if the first zone lost the first election. The lead now goes elsewhere and back, and the staging is asserted. The checks are unchanged |
 
 ## The review
 

@@ -50,6 +50,29 @@ In the simulator, where work takes no time, the loss of a zone with all three le
 The memory as it is now has not been timed, and no calm run has lasted ten minutes. With 96 busy loops on 32 cores, at 300,000 a second, neither `57c47a06` nor 0.6.0 had an election in 30 s.
 Their p99 was 6.1 s against 4.1, in one run each, but the generator itself ran 4.7 and 4.1 s late. So that run does not show that a crowded host is no worse.
 
+## Twenty milliseconds
+
+On the idle host, two traced minutes at 300,000 a second had no silence of 4 ms that both followers saw. A crash (`--workload panic`) had 44, of up to 9 ms. So a leader now gets three times its longest silence
+of the last 15 to 30 s, from 20 ms up to the former 30. The healthy virtual machines above keep 30, as does an idle leader, whose heartbeats are 10 ms apart.
+
+A paused zone's gap fell from 45 to 58 ms to 35 and 37. The first failure of a run still waits 30 ms, since funding the accounts is remembered. Ten calm minutes have not been run with it.
+
+**Tried:** giving a new leader the whole timeout for one second, and not for 2 to 4. A link that became slow in that time then caused an election where a hand-over is cheaper, as `DegradationTest` showed.
+
+## A whole zone
+
+On small machines at 2 million a second, noise held the thresholds at 54 and 121 ms when a zone was cut. In namespaces, leaders that had just been handed the lead were given 120, and requests waited 151 and 168 ms.
+No rule about one machine's silences can do better. But several machines seldom stall together, so a follower now asks the late leader's neighbours (`ZoneWatch`). That costs nothing until a leader is 12 ms late.
+
+| Choice | Why |
+|---|---|
+| At least two neighbours, on other hosts | Processes of one machine stall together. So `chaos silent-failures-zone`, whose zones are one address each, gains nothing from this |
+| None has answered, and two are overdue | At first all had to be overdue, and one busy matching process then made it 40 ms |
+| It asks again after an answer | A cut on separate machines still took 80 ms with one question. The likely cause is that the cut reached its machines one after another. That is inferred, and the cure has run only in the simulator |
+| A zone that is back within a second is not judged so for a minute | Links that drop out for moments then cost one election, as before |
+
+In the simulator, noisy leaders of a lost zone are replaced within 25 ms, where they had 120. In namespaces on a crowded host, followers stood after 20 ms.
+
 ## A vote in one sync
 
 A vote replaced the file `term`: a sync of the file and one of its folder, at the candidate and then at the voter. It now overwrites one of two small files in place, and the candidate asks before it writes.
@@ -68,4 +91,9 @@ It matters where syncs are slow: on a crowded host the four had taken up to 69 m
 
 The thread that times the processor already noted how long it overslept, apart from garbage collection. The fourth worst of the last sixteen seconds ignores a pause or two.
 It breaks ties in elections and picks the successor of a planned hand-over. The better log still wins first, so an unsteady winner hands over afterwards.
-In the simulator, stalls that followed the lead moved it three times in a minute, once for each member. It has not run on separate machines.
+In the simulator, stalls that followed the lead moved it three times in a minute, once for each member.
+
+On thirty small machines at 2 million a second, it moved a lead 16 times in a quarter of an hour, mostly for stalls of 20 to 37 ms, and balancing the zones then moved others. One such hand-over went to a member
+that had been degraded 25 s before, and cost a p99 of 665 ms for some seconds. So a hand-over now needs a margin of 40 ms, and a successor that has been well for a minute. That has not run there.
+
+The better log still beats the healthier member in an election. Passing the missing entries to the healthier one first was not built: it would add a round trip and a sync to every gap.

@@ -65,7 +65,7 @@ These are single runs on the idle host, of four failures each, with the 30 ms th
 The first failure was slow because [the detector](failure-detector.md) still remembered the silences from the start of the traffic. In the simulator a zone costs 3 to 6 ms beyond its election, so the rest of the 13 to 24 is work, and not waiting.
 
 A return costs more than it should. The suspect is the member that catches up: it is sent 8 MB at once, which takes the shared disk 14 ms.
-`daedd8e0` paces it at 200 MB a second while no commit waits for it. That has been neither timed nor tested, and is not in the product.
+That guess was mostly wrong: [free returns](free-returns.md) has the causes.
 
 ## Taking nothing back early
 

@@ -93,7 +93,7 @@ The thread that times the processor already noted how long it overslept, apart f
 It breaks ties in elections and picks the successor of a planned hand-over. The better log still wins first, so an unsteady winner hands over afterwards.
 In the simulator, stalls that followed the lead moved it three times in a minute, once for each member.
 
-On thirty small machines at 2 million a second, it moved a lead 16 times in a quarter of an hour, mostly for stalls of 20 to 37 ms, and balancing the zones then moved others. One such hand-over went to a member
+On thirty small machines at 2 million a second, it moved a lead 17 times in a quarter of an hour, 11 of them for stalls of 20 to 37 ms, and balancing the zones then moved others. One such hand-over went to a member
 that had been degraded 25 s before, and cost a p99 of 665 ms for some seconds. So a hand-over now needs a margin of 40 ms, and a successor that has been well for a minute. That has not run there.
 
 The better log still beats the healthier member in an election. Passing the missing entries to the healthier one first was not built: it would add a round trip and a sync to every gap.

@@ -42,7 +42,7 @@ Times are in ms, from 10 ms before the signal until 300 ms after it.
 | Also shared buffers and small pieces, `6f56e773` | 7; 6; 6 | 2; 0; 2 | 58; 37; 158 | 5.1 |
 
 The first step removed the stalls but made the trouble last longer, and only the second made a return nearly free. The changes within a row were not timed apart. The table of causes gives what each removed.
-The p99 hardly moved in these runs, of which the last also had the shorter threshold and 82 ms of slow time outside its failures and returns.
+The p99 hardly moved in these runs, of which the last also had the shorter threshold and 83 ms of slow time outside its failures and returns.
 
 Without traces, `chaos silent-failures --seconds 20` at `d6c9d9b70` gave this, in one run with no violation. The limit for the p99 is about 5 ms, and the aim 2.5.
 
@@ -58,7 +58,7 @@ The zone is only just within its limit. The floors are those of [silent replicas
 
 ## What is left of a zone's gap
 
-From the traced runs at `6f56e773`, in ms after the signal, which takes 2 to 3 ms to arrive.
+From the traced runs at `6f56e773`, in ms after the signal, which takes 2 to 3 ms to arrive. The first row, and the 2 ms and the first round below, are from traces on a shared host.
 
 | Until | | What it is |
 |---|---|---|

@@ -57,3 +57,5 @@ Healthy members called themselves sick for 2.5 s, because their links to the los
 The second question, again written first: **on the quieter of the machines to be had, which division of 120 cores among partitions, gateways and matching gives the lowest latency at 2 million a second, and keeps the rate without a zone?**
 
 The third: **do clients that wait longer before they move end the collapse below, and what do the cuts cost then?**
+
+The last: **does it hold for ten minutes with a standby, through a zone's loss and a planned switch, with every answer checked? And what do the manual's eleven machines give beside the floor and 0.6.0?**

@@ -19,6 +19,9 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Upstream {
     private static final long OVERTAKEN_NANOS = 2 * StreamSpec.TIP_NANOS;
+    /** The tip of a copy that sends a learner its backlog waits behind megabytes, all of which a move would throw away. */
+    private static final long BULK_OVERTAKEN_NANOS = 3_000_000_000L;
+
     private static final long REVIEW_NANOS = 500_000_000;
     /** A copy that brings entries this long after another has them, so many times in a row, is left for a while. */
     private static final long LATE_NANOS = 8_000_000;
@@ -369,7 +372,7 @@ public final class Upstream {
                 return nowNanos;
             }
         }
-        long patienceNanos = current.hasEverAnswered ? OVERTAKEN_NANOS : FIRST_ANSWER_NANOS;
+        long patienceNanos = patienceWith(current);
         if (overtakenAt != NONE && nowNanos < overtakenAt + patienceNanos) {
             return Math.min(overtakenAt + patienceNanos, probeIfLate(nowNanos, current));
         }
@@ -398,6 +401,14 @@ public final class Upstream {
         long owedNanos = PeerProbe.LEAST_QUIET_NANOS + (spec.lane() < 0 ? 0 : spec.progressNanos());
         probeAt = rivalHasEntries && isAwaited() ? nowNanos + owedNanos : Agent.IDLE;
         return Math.min(overtakenAt + patienceNanos, probeAt);
+    }
+
+    private long patienceWith(UpstreamReplica current) {
+        if (!current.hasEverAnswered) {
+            return FIRST_ANSWER_NANOS;
+        }
+        boolean isInBulk = spec.lane() == StreamSpec.WHOLE_WITH_ARCHIVE && current.tipPosition > buffer.receivedPosition();
+        return isInBulk ? BULK_OVERTAKEN_NANOS : OVERTAKEN_NANOS;
     }
 
     /** A link with little traffic is not probed for being quiet, but only once it owes entries that another replica has. */

@@ -407,7 +407,8 @@ public final class Upstream {
         if (!current.hasEverAnswered) {
             return FIRST_ANSWER_NANOS;
         }
-        boolean isInBulk = spec.lane() == StreamSpec.WHOLE_WITH_ARCHIVE && current.tipPosition > buffer.receivedPosition();
+        boolean isInBulk =
+                spec.lane() == StreamSpec.WHOLE_WITH_ARCHIVE && current.tipPosition > buffer.receivedPosition();
         return isInBulk ? BULK_OVERTAKEN_NANOS : OVERTAKEN_NANOS;
     }
 

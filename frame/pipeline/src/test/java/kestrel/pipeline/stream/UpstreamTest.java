@@ -90,17 +90,20 @@ class UpstreamTest {
     void aLearnerKeepsItsReplicaWhileTheBacklogDelaysThatOnesTip() {
         Twins twins = settledOnA();
         twins.stream.close();
-        twins.record(twins.recorded + 60_000);
+        twins.record(twins.recorded + 110_000);
+        twins.rig.world.network().window(4 << 20);
         twins.rig.runMillis(1000);
-        List.of("a", "b").forEach(name -> twins.rig.world.network().impair(twins.rig.world.host(name), Duration.ZERO, 500_000));
+        List.of("a", "b")
+                .forEach(name ->
+                        twins.rig.world.network().impair(twins.rig.world.host(name), Duration.ZERO, 14_000_000));
         long switchesBefore = twins.switches();
         Upstream learner = twins.upstreams.open(
                 new StreamSpec("tape", StreamSpec.WHOLE_WITH_ARCHIVE, 0, 0), List.of("a", "b"), Cursor.START);
         twins.rig.world.host("tool").post(() -> {});
-        twins.recordEachMillisecond(1500);
+        twins.recordEachMillisecond(150);
 
-        assertThat(learner.waitingBytes()).isBetween(300_000, 750_000);
-        assertThat(twins.switches() - switchesBefore).isLessThan(2);
+        assertThat(learner.waitingBytes()).isGreaterThan(1_900_000);
+        assertThat(twins.switches()).isEqualTo(switchesBefore);
     }
 
     @Test

@@ -12,7 +12,7 @@ import org.agrona.collections.LongHashSet;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One turn of a leader's machine. The {@link Sequencer} fills it, the {@link Decider} runs it, perhaps on another thread, and
+ * One turn of a leader's machine. The {@link Sequencer} fills it, the {@link RoundRunner} runs it, perhaps on another thread, and
  * the sequencer then takes what came of it. Only one of them has it at a time.
  */
 final class Round {

@@ -3,8 +3,6 @@ package kestrel.replication;
 import java.util.ArrayDeque;
 import java.util.Objects;
 import java.util.function.LongConsumer;
-import kestrel.log.Cursor;
-import kestrel.pipeline.health.DiskUse;
 import kestrel.pipeline.health.StageMarks;
 import kestrel.pipeline.mesh.Leaders;
 import kestrel.pipeline.mesh.Link;
@@ -16,7 +14,6 @@ import kestrel.platform.OffloadThread.Task;
 import kestrel.protocol.Decoder;
 import kestrel.protocol.Encoder;
 import kestrel.protocol.Reason;
-import kestrel.protocol.Stamp;
 import kestrel.protocol.Venue;
 import kestrel.replication.consensus.Group;
 import kestrel.replication.consensus.Leader;
@@ -25,11 +22,10 @@ import kestrel.replication.payout.WitnessCourier;
 import kestrel.replication.watch.ClusterHealth;
 import kestrel.state.FeedbackReducer;
 import kestrel.state.Invariant;
-import org.jspecify.annotations.Nullable;
 
 /**
- * A leader's side of its machine. It queues requests and feedback, gives them to the {@link Decider} in {@link Round}s, says
- * which rounds end a batch, and appends those batches to the log.
+ * A leader's side of its machine. It queues requests and feedback, gives them to the {@link RoundRunner} in {@link Round}s, ends
+ * a batch where the {@link SealPolicy} says, and appends those batches to the log.
  *
  * <p>Invariants:
  *
@@ -40,25 +36,13 @@ import org.jspecify.annotations.Nullable;
  *   <li>Once it is closed, every change that the machine has made is in the log.
  * </ul>
  */
-final class Sequencer implements LogAuthor {
-    private static final int FULL_BATCH_BYTES = 128 * 1024;
-    /** In a burst, the followers start on a batch of this many bytes of requests while the next is being decided. */
-    private static final int EARLY_BATCH_BYTES = 6 * 1024;
-
-    /** Feedback alone waits this long for requests to share a batch with. */
-    private static final long FEEDBACK_WAIT_NANOS = 2_000_000;
-
+final class Sequencer implements LogAuthor, QuotaScheduler.Rounds {
     private static final long MAX_UNCOMMITTED_BYTES = 32 << 20;
     private static final long WORK_NANOS = 20_000_000;
     /** So that the machine has its next round while this thread deals with the last. */
     private static final int ROUNDS_AHEAD = 2;
 
     private static final int LARGE_ROUND_BYTES = 2048;
-
-    /** The most portions that a serving of {@link LogQuota} decides. Each is of one connection, which is then charged. */
-    private static final int SERVING_PORTIONS = 512;
-
-    private static final int PORTION_BYTES = 4096;
 
     private final Group group;
     private final Leader leader;
@@ -75,16 +59,12 @@ final class Sequencer implements LogAuthor {
     private final LongConsumer holdConnection = replies::holdConnection;
     private final Encoder entry = new Encoder(4096);
     private final Decoder payload = new Decoder();
-    private final Decider decider;
+    private final RoundRunner runner;
     private final Feedback feedback;
-    private final OrderWatch orderWatch;
-    /** Null while the lanes read this log themselves. */
-    private final @Nullable Cursor handover;
-
-    private final BatchPacer thrift;
+    private final OrderProgress order;
+    private final SealPolicy seals;
+    private final QuotaScheduler quotas;
     private final VenueEcho echo;
-    private final LogQuota rations = new LogQuota();
-    private final long gapNanos;
     private final long maxUndoBytes;
 
     private final ArrayDeque<Round> running = new ArrayDeque<>();
@@ -96,30 +76,6 @@ final class Sequencer implements LogAuthor {
     private long undoBytes;
     private long workAt;
     private long rounds;
-    private boolean isRationed;
-
-    // What waited under rations takes some rounds to decide once they have ended.
-    private long rationsLingerUntil;
-    private boolean holdsTimers;
-
-    // The open batch, which is the one after the last seal that was sent off.
-    private boolean awaited = true;
-    private int requestBytes;
-    private int requestCost;
-    private int decidedBytes;
-
-    /** Of the last seal that was sent off. The log has caught up with it once no seal is running. */
-    private long lastStamp;
-
-    private long sealedAt;
-    /** The next stamp must exceed this one, of another partition. */
-    private long floor;
-
-    /** Of the last receipt that the machine has worked with, and whether a client may be waiting for the next. */
-    private long receiptStamp;
-
-    private boolean awaitsReceipt;
-
     private long lossProvedAfter = Long.MAX_VALUE;
 
     Sequencer(
@@ -140,19 +96,16 @@ final class Sequencer implements LogAuthor {
         this.leaders = leaders;
         this.clock = clock;
         offloadThread = group.offloadThread;
-        this.orderWatch = orderWatch;
-        orderWatch.askAfresh();
-        handover = state.handover();
+        order = new OrderProgress(orderWatch, state.handover());
         decidedVenue = Objects.requireNonNull(state.venue());
         wiring = new Wiring(group.host.mesh().spec(), decidedVenue);
-        thrift = new BatchPacer(log.log.end(), group.host.platform().nanos());
         echo = new VenueEcho(group.partition, leaders);
-        gapNanos = group.host.tuning().nanos(Setting.BATCH_GAP_US);
         maxUndoBytes = group.host.tuning().get(Setting.UNDO_BYTES);
         inbox = new Inbox(group.host.tuning().get(Setting.CANCEL_BACKLOG_BYTES));
-        lastStamp = log.lastStamp();
-        feedback = new Feedback(group, wiring, feedbackPlan, state, lastStamp);
-        decider = new Decider(
+        feedback = new Feedback(group, wiring, feedbackPlan, state, log.lastStamp());
+        seals = new SealPolicy(group, mandate, feedback);
+        quotas = new QuotaScheduler(group, log, inbox, this);
+        runner = new RoundRunner(
                 group.partition,
                 state,
                 group.spareThread,
@@ -200,20 +153,20 @@ final class Sequencer implements LogAuthor {
 
     /** Has a batch with a later stamp committed, even if it is empty. */
     void passStamp(long stamp) {
-        floor = Math.max(floor, stamp);
+        seals.passStamp(stamp);
     }
 
     /** A consumer beyond this log proves a loss, once a later commit shows that this member still leads. */
     void onConsumerAt(long position) {
         if (position > log.log.end()) {
             lossProvedAfter = Math.min(lossProvedAfter, log.log.end());
-            awaited = true;
+            seals.await();
         }
     }
 
     /** For a venue's only partition, ahead of its fork and in the same batch. This leadership must end with it. */
     void handOver() {
-        decider.handOver(1, state.handOver());
+        runner.handOver(1, state.handOver());
     }
 
     /** Does nothing if the machine has meanwhile reached that version by itself. */
@@ -223,10 +176,10 @@ final class Sequencer implements LogAuthor {
             filling.rely(PartitionDependencies.FIRST, leaders.venueStamp());
         } else if (decidedVenue.placement().pendingSplit() != null) {
             // A split goes by what the other partitions have just reported.
-            filling.rely(PartitionDependencies.ALL, Stamp.next(Math.max(floor, lastStamp), clock.micros(), 0));
+            filling.rely(PartitionDependencies.ALL, seals.nextStamp(clock.micros()));
         }
-        decider.configure(venue, describe(filling));
-        awaited = true;
+        runner.configure(venue, describe(filling));
+        seals.await();
         sealNow();
         followVenue();
     }
@@ -247,33 +200,25 @@ final class Sequencer implements LogAuthor {
         long lastingEnd = lastingEnd(copiedByStandby);
         replies.release(log.commit(), lastingEnd);
         courier.step(log.commit(), lastingEnd, nowNanos);
-        if (handover != null) {
-            orderWatch.ask(group.term(), handover, log.commit());
-        }
+        order.step(group.term(), log.commit());
         echo.step(Objects.requireNonNull(state.venue()).version(), log.log.end(), log.commit());
     }
 
     /** How much of this log would outlast a promotion or a restore. Both end where the order log does, if there is one. */
     private long lastingEnd(long copiedByStandby) {
-        long copied = decidedVenue.sites().isBound() ? copiedByStandby : log.commit();
-        return handover == null ? copied : Math.min(copied, orderWatch.orderedEnd());
+        return order.orderedUpTo(decidedVenue.sites().isBound() ? copiedByStandby : log.commit());
     }
 
     /** The rest of a turn. */
     long work(long nowNanos) {
-        // A short log is not what fills the disk, and rations would keep sessions from letting go of their session
-        // stores.
-        isRationed = group.host.roomForRefusals() != DiskUse.AMPLE
-                && log.log.end() - log.log.start() >= group.host.diskBytes() / 4;
-        rationsLingerUntil = isRationed ? nowNanos + LogQuota.LONGEST_GAP_NANOS : rationsLingerUntil;
-        holdsTimers = nowNanos < rationsLingerUntil;
-        inbox.setRationed(isRationed);
+        quotas.observe(nowNanos);
         long holdsDue = inbox.tend(nowNanos, holdKey, holdConnection);
         long end = log.log.end();
-        thrift.observe(end, group.host.platform().polls(), nowNanos);
+        seals.observe(group.host.platform().polls(), nowNanos);
         finishRounds();
-        if (isRationed && nowNanos >= rations.dueAtNanos()) {
-            serveRations(nowNanos);
+        if (quotas.isOn() && nowNanos >= quotas.dueAtNanos()) {
+            quotas.serve(nowNanos);
+            sealNow();
         }
         feedMachine(nowNanos);
         followVenue();
@@ -288,7 +233,7 @@ final class Sequencer implements LogAuthor {
             return running.isEmpty() ? sealAt() : Agent.IDLE;
         }
         long requestsDue =
-                isRationed ? Math.min(holdsDue, rations.dueAtNanos()) : inbox.isEmpty() ? Agent.IDLE : nowNanos;
+                quotas.isOn() ? Math.min(holdsDue, quotas.dueAtNanos()) : inbox.isEmpty() ? Agent.IDLE : nowNanos;
         long due = Math.min(requestsDue, Math.min(running.isEmpty() ? workAt : Agent.IDLE, sealAt()));
         return Math.max(due, nextRoundAt());
     }
@@ -296,7 +241,7 @@ final class Sequencer implements LogAuthor {
     @Override
     public void sealNow() {
         finishAllRounds();
-        if (wantedSealAt() != Agent.IDLE) {
+        if (seals.dueAtNanos() != Agent.IDLE) {
             sendOff(false, group.host.platform().nanos());
             finishAllRounds();
         }
@@ -306,30 +251,29 @@ final class Sequencer implements LogAuthor {
     public void close() {
         sealNow();
         Invariant.check(
-                running.isEmpty() && decidedBytes == 0 && lastStamp == log.lastStamp(),
-                "every change that the machine has made is in the log");
+                running.isEmpty() && seals.isAllLogged(), "every change that the machine has made is in the log");
         feedback.close();
         courier.onLeadLost();
     }
 
     private void feedMachine(long nowNanos) {
-        if (courier.hasReport() || (awaitsReceipt && orderWatch.receipt().stamp() != receiptStamp)) {
+        if (courier.hasReport() || order.hasNews()) {
             workAt = Math.min(workAt, nowNanos);
         }
         if (isMachineFed() || awaitsCommits() || nowNanos < nextRoundAt()) {
             return;
         }
-        if (!isRationed) {
+        if (!quotas.isOn()) {
             takeRequests();
         }
         boolean atLeisure = inbox.isEmpty() && running.isEmpty();
         boolean isLong = !inbox.isFlooded() && feedback.hasLongEntry(log.commitStamp());
-        if (isLong && awaited && !isRationed && leader.batchSpacingNanos() == 0) {
+        if (isLong && seals.isAwaited() && !quotas.isOn() && leader.batchSpacingNanos() == 0) {
             sendOff(true, true, nowNanos);
         }
         boolean more = feedback.take(filling, log.commitStamp(), inbox.isFlooded(), atLeisure);
         filling.isLong = isLong && filling.inputs.size() >= LARGE_ROUND_BYTES;
-        if (handover != null) {
+        if (order.hasOrderLog()) {
             passStamp(feedback.waitingStamp());
         }
         if (!filling.inputs.isEmpty() || (running.isEmpty() ? nowNanos >= workAt : nowNanos >= sealAt())) {
@@ -357,105 +301,39 @@ final class Sequencer implements LogAuthor {
     private void takeRequests() {
         long wanted = Backlog.requestBytes(inbox.cost(), feedback.owedBytes());
         long costLeft = Math.max(0, inbox.cost() - wanted);
-        long bytesLeft = inbox.bytes() - Math.max(wanted, FULL_BATCH_BYTES);
+        long bytesLeft = inbox.bytes() - Math.max(wanted, SealPolicy.FULL_BATCH_BYTES);
         while (inbox.cost() > costLeft && inbox.bytes() > bytesLeft) {
-            fill(inbox.take());
+            add(inbox.take());
         }
     }
 
-    private void fill(Decoder message) {
+    @Override
+    public void add(Decoder message) {
         if (replies.isOpen(inbox.origin())) {
             filling.message(inbox.origin(), message);
-            requestBytes += message.remaining();
-            requestCost += inbox.takenCost();
-            awaited = true;
+            seals.onRequests(message.remaining(), inbox.takenCost());
         }
     }
 
-    /** Decides each connection's requests apart, to see what they cost, and seals them together. */
-    private void serveRations(long nowNanos) {
-        rations.serve(nowNanos, group.host.roomForRefusals());
-        while (inbox.hasAnyAhead()) {
-            fill(inbox.take());
-        }
-        runAlone(nowNanos);
-        long[] keys = inbox.keys();
-        for (long key : keys) {
-            long left = Math.max(1, SERVING_PORTIONS / keys.length);
-            for (long connection : inbox.connectionsOf(key)) {
-                for (; left > 0 && mayGoOn(key, connection); left--) {
-                    servePortion(key, connection, nowNanos);
-                    inbox.passTurn(key, connection);
-                }
-                if (!mayGoOn(key, connection)) {
-                    // Engines that reconnect would otherwise fill their key's share of the queue.
-                    inbox.dropIfAbandoned(key, connection);
-                }
-            }
-        }
-        rations.endServing();
-        sealNow();
-    }
-
-    private void servePortion(long key, long connection, long nowNanos) {
-        long downTo = inbox.bytes() - PORTION_BYTES;
-        while (mayGoOn(key, connection) && inbox.bytes() > downTo) {
-            fill(inbox.takeOf(key, connection));
-        }
-        long version = decidedVenue.version();
-        int cost = runAlone(nowNanos);
-        // An operator's action logs the whole venue, and may be what ends the shortage.
-        rations.charge(key, connection, decidedVenue.version() == version ? cost : 0);
-    }
-
-    private boolean mayGoOn(long key, long connection) {
-        return inbox.has(key, connection) && rations.allows(key, connection, inbox.claimOf(key, connection));
-    }
-
-    private void noteRationed(Round round) {
-        for (long key : inbox.keys()) {
-            for (long connection : inbox.connectionsOf(key)) {
-                round.rationedConnections.add(connection);
-                if (mayGoOn(key, connection)) {
-                    round.rationedKeys.add(key);
-                }
-            }
-        }
-    }
-
-    private int runAlone(long nowNanos) {
+    @Override
+    public int runAlone(long nowNanos) {
         Round round = filling;
+        long version = decidedVenue.version();
         sendOff(true, nowNanos);
         finishAllRounds();
-        return round.fruitlessBytes;
+        // An operator's action logs the whole venue, and may be what ends the shortage.
+        return decidedVenue.version() == version ? round.fruitlessBytes : 0;
     }
 
     /** Work that is left over does not wait. */
     private long nextRoundAt() {
-        long gap = thrift.roundGapNanos(requestCost + inbox.cost());
-        return gap == 0 ? 0 : Math.min(sealedAt + gap, workAt);
+        long pacedAt = seals.nextRoundAtNanos(inbox.cost());
+        return pacedAt == 0 ? 0 : Math.min(pacedAt, workAt);
     }
 
-    /** While rations hold, a batch waits for the next serving. */
+    /** While quotas hold, a batch waits for the next serving. */
     private long sealAt() {
-        boolean waits = isRationed && decidedBytes < FULL_BATCH_BYTES && !leader.needsEntry();
-        return waits ? Agent.IDLE : wantedSealAt();
-    }
-
-    private long wantedSealAt() {
-        if (Math.max(requestBytes, decidedBytes) >= FULL_BATCH_BYTES) {
-            return 0;
-        }
-        long spacingNanos = Math.max(leader.batchSpacingNanos(), leader.cadenceNanos());
-        long earliest = sealedAt + Math.max(spacingNanos, thrift.sealGapNanos(requestCost));
-        boolean sealing = lastStamp > log.lastStamp();
-        if (awaited || floor > lastStamp || (!sealing && leader.needsEntry())) {
-            // A batch sealed during a sync would only wait for the next one, and cost everyone a packet more.
-            boolean diskIsFree = !sealing && (log.log.durable() == log.log.end() || log.commit() == log.log.end());
-            boolean early = diskIsFree || requestCost >= EARLY_BATCH_BYTES;
-            return early ? earliest : Math.max(earliest, sealedAt + gapNanos);
-        }
-        return decidedBytes == 0 && !feedback.hasUnlogged() ? Agent.IDLE : earliest + FEEDBACK_WAIT_NANOS;
+        return quotas.isOn() && !seals.isPressing() ? Agent.IDLE : seals.dueAtNanos();
     }
 
     /** A round that does not work only seals. One that does, seals if that is due. */
@@ -463,29 +341,23 @@ final class Sequencer implements LogAuthor {
         sendOff(works, !works || nowNanos >= sealAt(), nowNanos);
     }
 
-    private void sendOff(boolean works, boolean seals, long nowNanos) {
+    private void sendOff(boolean works, boolean endsBatch, long nowNanos) {
         Round round = describe(filling);
         filling = unused.isEmpty() ? new Round() : unused.pop();
         Task kind = round.inputs.size() >= LARGE_ROUND_BYTES ? Task.LARGE : works ? Task.SMALL : Task.TRIVIAL;
         round.works = works;
         round.witnessReport = works ? courier.takeReport() : null;
-        receiptStamp = works ? orderWatch.receipt().stamp() : receiptStamp;
+        order.onSentOff(round);
         round.nowNanos = nowNanos;
         round.stamp = Round.NO_SEAL;
-        if (seals) {
-            lastStamp = Stamp.next(round.stampFloor, round.micros, group.partition);
-            round.stamp = lastStamp;
-            group.host.stageMarks.onBatch(StageMarks.Point.SEALED, lastStamp);
+        if (endsBatch) {
+            round.stamp = seals.seal(round.micros, nowNanos);
+            group.host.stageMarks.onBatch(StageMarks.Point.SEALED, round.stamp);
             feedback.log(round);
-            sealedAt = nowNanos;
-            awaited = false;
-            requestBytes = 0;
-            requestCost = 0;
-            decidedBytes = 0;
         }
         running.add(round);
         if (round.task == null) {
-            round.task = () -> decider.run(round);
+            round.task = () -> runner.run(round);
         }
         round.ticket = offloadThread.run(kind, round.task);
         finishRounds();
@@ -494,20 +366,16 @@ final class Sequencer implements LogAuthor {
     private Round describe(Round round) {
         round.micros = clock.micros();
         round.doubtMicros = clock.doubtMicros();
-        round.stampFloor = Math.max(floor, lastStamp);
+        round.stampFloor = seals.stampFloor();
         round.committedStamp = log.commitStamp();
-        round.receipt = handover == null ? null : orderWatch.receipt();
+        round.receipt = order.receipt();
         round.hurried = Backlog.isHurried(inbox.cost(), ++rounds);
         round.heaps = census.heaps();
         round.takenVersions = leaders.takenVersions();
         census.copyLive(round.liveShards);
         round.lacksOrderLog = census.isMatchingStalled();
         replies.findCongested(round.congestedOrigins);
-        round.rationedKeys.clear();
-        round.rationedConnections.clear();
-        if (holdsTimers) {
-            noteRationed(round);
-        }
+        quotas.describe(round);
         long saved = Math.min(log.commit(), log.log.durable());
         round.pressure = census.isShortOfDisk()
                 ? Reason.DISK_FULL
@@ -531,12 +399,8 @@ final class Sequencer implements LogAuthor {
             if (round.witnessErrand != null) {
                 courier.send(round.witnessErrand, round.witnessErrand.append() == null ? 0 : log.log.end());
             }
-            // Otherwise a seal is on its way for what this round left open.
-            if (lastStamp == log.lastStamp()) {
-                awaited |= round.openIsAwaited;
-                decidedBytes = round.openBytes;
-            }
-            awaitsReceipt = round.works ? round.awaitsFeedback : awaitsReceipt;
+            seals.onRoundEnded(round);
+            order.onEnded(round);
             if (round.awaitsFeedback) {
                 feedback.hurry(log.commitStamp());
             }

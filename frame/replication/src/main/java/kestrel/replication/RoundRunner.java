@@ -22,10 +22,10 @@ import kestrel.state.UndoLog;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A leader's machine and its open batch. It may run beside the process's thread, so all that it knows of the process is in
+ * Runs {@link Round}s on a leader's machine, and holds its open batch. It may run beside the process's thread, so all that it knows of the process is in
  * the {@link Round} at hand.
  */
-final class Decider implements LeaderContext {
+final class RoundRunner implements LeaderContext {
     private static final Round.Input[] INPUTS = Round.Input.values();
 
     private final ReplicatedMachine machine;
@@ -55,7 +55,7 @@ final class Decider implements LeaderContext {
     private boolean sealRequested = true;
 
     /** {@code first} only says how things stand. */
-    Decider(
+    RoundRunner(
             int partition,
             AppliedState state,
             SpareThread spareThread,

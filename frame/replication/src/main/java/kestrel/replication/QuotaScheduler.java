@@ -1,0 +1,117 @@
+package kestrel.replication;
+
+import kestrel.pipeline.health.DiskUse;
+import kestrel.protocol.Decoder;
+import kestrel.replication.consensus.Group;
+import kestrel.replication.consensus.ReplicatedLog;
+
+/**
+ * While a leader's disk is short of room, takes its messages from the {@link Inbox} in <em>servings</em>. Each connection's are decided apart, to see
+ * what they cost, and charged to its {@link LogQuota}.
+ */
+final class QuotaScheduler {
+    /** The most portions that a serving decides. Each is of one connection, which is then charged. */
+    private static final int SERVING_PORTIONS = 512;
+
+    private static final int PORTION_BYTES = 4096;
+
+    interface Rounds {
+        /** Adds the message that was last taken from the inbox to the next round. */
+        void add(Decoder message);
+
+        /** Runs that round to its end, and returns the bytes of the log that its senders are charged for. */
+        int runAlone(long nowNanos);
+    }
+
+    private final Group group;
+    private final ReplicatedLog log;
+    private final Inbox inbox;
+    private final Rounds rounds;
+    private final LogQuota quota = new LogQuota();
+
+    private boolean isOn;
+
+    // What waited under quotas takes some rounds to decide once they have ended.
+    private long lingersUntilNanos;
+    private boolean holdsTimers;
+
+    QuotaScheduler(Group group, ReplicatedLog log, Inbox inbox, Rounds rounds) {
+        this.group = group;
+        this.log = log;
+        this.inbox = inbox;
+        this.rounds = rounds;
+    }
+
+    /** Call it every turn. */
+    void observe(long nowNanos) {
+        // A short log is not what fills the disk, and quotas would keep sessions from letting go of their session
+        // stores.
+        isOn = group.host.roomForRefusals() != DiskUse.AMPLE
+                && log.log.end() - log.log.start() >= group.host.diskBytes() / 4;
+        lingersUntilNanos = isOn ? nowNanos + LogQuota.LONGEST_GAP_NANOS : lingersUntilNanos;
+        holdsTimers = nowNanos < lingersUntilNanos;
+        inbox.setRationed(isOn);
+    }
+
+    boolean isOn() {
+        return isOn;
+    }
+
+    /** Of the next serving. */
+    long dueAtNanos() {
+        return quota.dueAtNanos();
+    }
+
+    /** The caller then seals all of it together. */
+    void serve(long nowNanos) {
+        quota.serve(nowNanos, group.host.roomForRefusals());
+        while (inbox.hasAnyAhead()) {
+            rounds.add(inbox.take());
+        }
+        rounds.runAlone(nowNanos);
+        long[] keys = inbox.keys();
+        for (long key : keys) {
+            long left = Math.max(1, SERVING_PORTIONS / keys.length);
+            for (long connection : inbox.connectionsOf(key)) {
+                for (; left > 0 && mayGoOn(key, connection); left--) {
+                    servePortion(key, connection, nowNanos);
+                    inbox.passTurn(key, connection);
+                }
+                if (!mayGoOn(key, connection)) {
+                    // Engines that reconnect would otherwise fill their key's share of the queue.
+                    inbox.dropIfAbandoned(key, connection);
+                }
+            }
+        }
+        quota.endServing();
+    }
+
+    /** Tells the machine whose messages are waiting, so that their timers do not fire for that. */
+    void describe(Round round) {
+        round.rationedKeys.clear();
+        round.rationedConnections.clear();
+        if (!holdsTimers) {
+            return;
+        }
+        for (long key : inbox.keys()) {
+            for (long connection : inbox.connectionsOf(key)) {
+                round.rationedConnections.add(connection);
+                if (mayGoOn(key, connection)) {
+                    round.rationedKeys.add(key);
+                }
+            }
+        }
+    }
+
+    private void servePortion(long key, long connection, long nowNanos) {
+        long downTo = inbox.bytes() - PORTION_BYTES;
+        while (mayGoOn(key, connection) && inbox.bytes() > downTo) {
+            rounds.add(inbox.takeOf(key, connection));
+        }
+        quota.charge(key, connection, rounds.runAlone(nowNanos));
+    }
+
+    private boolean mayGoOn(long key, long connection) {
+        return inbox.has(key, connection) && quota.allows(key, connection, inbox.claimOf(key, connection));
+    }
+}

@@ -43,13 +43,15 @@ final class ChangeReader {
         int numbers = 0;
         while (changes < ChangeGroup.CAPACITY && stoppedAt == null && in.hasRemaining()) {
             int code = in.u8();
-            Change change = code >= Change.FIRST_SHARD_CODE ? Change.ACCEPTED : Change.read(code, in);
+            if (code >= Change.FIRST_SHARD_CODE) {
+                readAccepted(code - Change.FIRST_SHARD_CODE, group, requests++);
+                group.changes[changes++] = Change.ACCEPTED;
+                continue;
+            }
+            Change change = Change.read(code, in);
             switch (change) {
                 case ACCEPTED -> {
-                    readAccepted(
-                            code >= Change.FIRST_SHARD_CODE ? code - Change.FIRST_SHARD_CODE : in.count(),
-                            group,
-                            requests++);
+                    readAccepted(in.count(), group, requests++);
                     group.changes[changes++] = change;
                 }
                 case IDENTIFIED, IDENTIFIED_AND_NAMED -> {

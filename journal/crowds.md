@@ -29,19 +29,99 @@ senders are probably half of it. Each of them also spends about 250 µs on a rec
 | 3 million a second for 8 s, over 10,000 connections | The venue answered 654,000 a second. The run timed out on the senders' backlog, so its recovery was not timed |
 | `chaos overload --rate 20000 --surge 30 --outage 5 --connections 6000 --shards 4`, on a crowded host | It answered 425,000 of 600,000 a second, and recovered 1.1 s after the surge. Two clients moved |
 
-100,000 connections were not run. These machines let a process open 20,000 files, and four gateways need 33,000 each once one is lost. The most was 30,000, from three generators on a crowded host.
+100,000 connections were not run then. These machines let a process open 20,000 files, and four gateways need 33,000 each once one is lost. The most was 30,000, from three generators on a crowded host.
 
 **Wrong guess: accepting only 24 connections a turn.** It kept turns short, but the last client was back only after 1,088 ms, which is the kernel's wait before it repeats a dropped SYN. Sockets are now
 accepted 128 a turn, and wait unread in the process.
 
-**Left.** The first collections after a crowd arrives copy its connections' objects, and took 56 to 83 ms. A parallel collector for gateways was not tried: it cannot make large arrays in the old generation.
+The first collections after a crowd arrived copied its connections' objects, and took 56 to 83 ms. [A concurrent collector](#the-collector) ended that.
+
+## Where the time goes
+
+All on an otherwise idle 32-core virtual machine, which is probably 16 cores with two threads each, at 300,000 a second. Each row is one run, with no violation.
+
+### Calm, with 10,000 connections
+
+By `bench --stages` at `859251d29`, in µs. The row with four connections is of `0f3a03e8d`, on another such host.
+
+| | To the sealing of its batch | Deciding | Committing | To the shard, and matching | To the gateway | To the client | p50 / p99 | Send lag's p99 |
+|---|---|---|---|---|---|---|---|---|
+| Four connections, at the median | 269 | 26 | 351 | 60 | 31 | 114 | 849 | |
+| The crowd, at the median | 570 | 37 | 459 | 93 | 130 | 375 | 1,646 | |
+| At the p99, with five sending threads | 3,071 | 167 | 979 | 182 | 307 | 1,913 | 6,375 | 1,725 |
+| At the p99, with ten | 2,288 | 231 | 817 | 208 | 577 | 1,996 | 6,191 | 368 |
+
+So the edges are four fifths of the tail, and the core is not the limit. The slowest requests are the last of a burst of 3,000 in a millisecond, nearly each of which needs a packet of its own in both directions.
+
+**The floor** is those packets: a send and a receive at each end, on loopback about 11 µs for the gateway and as much for the client. That is 66 ms of processor time for a burst. The loops, the senders and the log writers
+hold about 20 of the 32 threads, so even spread evenly over the rest and the senders it takes about 4 ms (*estimated*). We are within twice that.
+The twelve socket threads are 29 to 35% busy, about 72% of it in the kernel, and wait for a core for another 11 to 13%. The host sends 1.7 segments a request, of which about a third should be bare acknowledgements.
+
+**What stands in the way** is the kernel's work for each packet, on a host that also runs the senders. Writing past Netty would save perhaps 7% of the socket threads, and only without TLS, so it was not built.
+Delaying the clients' TCP acknowledgements would only move their cost to a timer.
+
+| Change | What it gained |
+|---|---|
+| An acknowledgement waits up to 2 ms for its result (`DeferredAnswers`). A connection's flags, the report's writer and the count of unsent bytes need fewer cache lines. The concurrent collector | Timed only together, and **no gain showed** at first: the p99 by second was 6.8 to 8.3 ms at `39dcc1f5`. Clients were still going home in that run, after 3,744 needless moves |
+| All of this entry, at `bab9b3e30` | 5.7 to 6.3 ms by second, where it had been 5.7 to 8.3. The limit of 6 is not surely met |
+
+### WebSocket alone
+
+At `859251d29` the p50 was 1.48 ms and the p99 5.5, where they had been 2.0 and 7.6. The acknowledgement alone had a p99 of 4.8, so the tail is made before matching, and the send lag's was 0.6.
+A burst's named requests take funds' one deciding thread about 1.3 µs each, or 3.9 ms for 3,000. That thread stands in the way. The gain was not split between the collector and funds' cheaper receipts.
+
+### A gateway's kill
+
+When the 5,000 clients passed each step, in ms from the kill: the first, half of them, 90% and the last.
+
+| | Heard of the loss | Logged on | Attached | Dials that failed | Longest gap | Slowest result |
+|---|---|---|---|---|---|---|
+| `39dcc1f5`: 24 new sockets a turn | 33, 80, 114, 135 | 21, 458, 848, 925 | 26, 479, 863, 936 | 6,523 | 296 | 790 |
+| `859251d29`: admitted by the clock, and accepted on another thread | 31, 111, 130, 146 | 20, 352, 699, 768 | 33, 430, 766, 821 | 825 | 332 | 4,112 |
+| `bab9b3e30`: long replays, and the nearest feed first | 36, 86, 129, 155 | 21, 315, 438, 469 | 26, 375, 489, 515 | None | 373 | 700 |
+
+The killed process takes 110 to 120 ms to close its sockets, which no client can shorten. An arrival cost the loop 58 µs: accepting 12, the logon 8, the subscription 14, and the replay 22, of which 13 were 41 binary searches that missed the cache.
+Much of that code had not been optimised yet. Accepting has left the loop, the searches now run side by side, and the gateway's classes count as hot ten times as soon. These were not timed one by one.
+A client spends about 150 µs on a move, a third of it in `connect`, so five sending threads that are already three quarters busy need at least 150 ms. **The floor is so about 270 ms,** and the limit of 300 was missed.
+Within 150 ms most connections have a request waiting, so letting those go first cannot help much. Only connections that are open beforehand would reach 100 ms.
+
+**Wrong guess: a fixed number of arrivals for each turn.** Turns are longest just when a neighbour has failed, so it admitted 6,000 a second when it was needed.
+
+**Admitting faster showed a stall of 4 s.** Busy clients had missed more than the 512 entries of a replay, and went to catch-up feeds. Up to four of those shared one allowance of twice the live feed's bytes, so none outran it.
+That is by reading: the run had no counters, and the next, with both fixes, needed no feed and had no stall. Now the nearest feed goes first, a few long replays a second are allowed, and a feed with few members has its own index.
+
+### The collector
+
+With 10,000 connections at 100,000 a second, on a crowded host.
+
+| | Pauses | The start-up cache | Resident |
+|---|---|---|---|
+| Serial | 20 to 88 ms | Used | 1.16 GB |
+| ZGC | Under 0.05 ms | Cannot be used, since its pointers are wide | 1.48 GB, and its heap grows to a fifth of the limit first |
+| **Shenandoah**, one generation, started by each 3% of the heap | 0.01 to 0.5 ms, and up to 3 on a host at four times its cores. A cycle takes one thread 150 ms | Used | 1.25 GB |
+
+Its generational mode is new in JDK 25, and was not tried under load. In a smaller trial it cost more memory: 483 MiB against 397 with 200 connections, and 866 against 621 with 8,200. Some JDKs lack it, and then get the serial collector.
+
+### 96,000 connections
+
+This host lets a process open 20,000 files, so it took eight gateways and six generators, with half of them WebSockets, at 50,000 a second and a load average of 110 to 130. Its times mean nothing, but it found two storms.
+
+| What happened | Why | Now |
+|---|---|---|
+| The clients had not connected after 90 s | A sender dialled 8,000 sockets in one turn, and reached their upgrades after the gateways' 5 s | `bench` connects 256 at a time |
+| With no traffic, thousands of clients took their gateways for silent, dialled others, and ran their process out of files | Their own thread was behind. Each client judged alone, and each dial put the thread further behind | The clients of a thread share what they hear, and have at most 256 logons under way at a gateway (`SharedGateways`) |
+
+It then ran to its end with a gateway killed, every answer checked and no violation. The longest gap was 2.2 s. 100,000 connections on four gateways have not run.
+
+Two more changes are shown only in the simulated world (`CrowdTest`, `TailTest`). After a change of leader every client attached again at once, so those that waited queued behind all the rest.
+And a gateway that began to read another funds partition forgot its whole tail, which fed a collapse on separate machines.
 
 ## What an arrival reads
 
 | Option | An arrival costs | Each request costs | |
 |---|---|---|---|
 | Streams from the shards, shared by arrivals that come together | Everybody's traffic since its cursor | Nothing | Kept for cursors older than 15 s |
-| The same from memory | The same, with no round trip | A copy | Kept for a client that has missed over 512 entries, since many such share one pass |
+| The same from memory | The same, with no round trip | A copy | Kept for a client that has missed over 512 entries, unless few have, since many such share one pass |
 | A list of each entry's accounts, scanned for each arrival | *Estimated* 0.2 ms for each second of its cursor's age | A copy | Not built: a second for 5,000 arrivals |
 | **A chain for each bucket of accounts** (`Tail`) | A look at each of its accounts, and its own entries | A copy, and one store to a 4 MiB table | Chosen |
 
@@ -49,7 +129,7 @@ Counted in `TailTest`, 100 arrivals one after another read 50 MB of entries agai
 allowance in each turn, where each of 160 feeds had its own.
 
 The tail lasts a fixed time. Sizing it by the gateway's own crowd would have saved memory, but the gateway that needs it most is an idle one beside a full one.
-It is dropped when a gateway starts to read another funds partition, since it lacks that one's events. So with several partitions a gateway that has no clients has no tail.
+It serves a funds partition's accounts only from when the gateway started to read that partition. So with several partitions a gateway that has no clients has no tail.
 
 A restarted gateway does not fill its tail before it admits clients. That would need a cursor from 15 s ago, and clients come back only after 5 s anyway.
 

@@ -68,7 +68,7 @@ Delaying the clients' TCP acknowledgements would only move their cost to a timer
 ### WebSocket alone
 
 At `859251d29` the p50 was 1.48 ms and the p99 5.5, where they had been 2.0 and 7.6. The acknowledgement alone had a p99 of 4.8, so the tail is made before matching, and the send lag's was 0.6.
-A burst's named requests take funds' one deciding thread about 1.3 µs each, or 3.9 ms for 3,000. That thread stands in the way. The gain was not split between the collector and funds' cheaper receipts.
+A burst's named requests took funds' one deciding thread [about 1.3 µs each](fast-text-apis.md#what-stands-in-the-way), or 3.9 ms for 3,000. That thread is the likeliest obstacle, though `--stages` cannot follow this API. The gain was not split between the collector and funds' cheaper receipts.
 
 ### A gateway's kill
 

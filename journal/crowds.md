@@ -90,6 +90,14 @@ Within 150 ms most connections have a request waiting, so letting those go first
 **Admitting faster showed a stall of 4 s.** Busy clients had missed more than the 512 entries of a replay, and went to catch-up feeds. Up to four of those shared one allowance of twice the live feed's bytes, so none outran it.
 That is by reading: the run had no counters, and the next, with both fixes, needed no feed and had no stall. Now the nearest feed goes first, a few long replays a second are allowed, and a feed with few members has its own index.
 
+### A stop on purpose, and an overload
+
+Both at `bab9b3e30`. Three of four gateways were stopped, 3 s apart. The slowest result in those seconds took 5.7, 5.7 and 5.2 ms, and no client was without a gateway for over 2.6. The run's longest gap, of 10.9 ms, was in a second with no stop.
+
+`chaos surge --connections 10000 --rate 200000 --surge 10 --outage 10` offered 2 million a second for 10 s. The venue answered 936,000 a second, with no refusal or election, and 18 clients moved. It was calm 1.0 s after the end,
+and its p99 was 4.1 ms before and after. That offer is 2.1 times what it answered, and not three. The senders were already held back by flow control, so a higher one should only lengthen their own backlog, but that was not run.
+`chaos overload` cannot show this, since its senders make up for all that is overdue.
+
 ### The collector
 
 With 10,000 connections at 100,000 a second, on a crowded host.

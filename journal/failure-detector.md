@@ -72,6 +72,7 @@ No rule about one machine's silences can do better. But several machines seldom 
 | A zone that is back within a second is not judged so for a minute | Links that drop out for moments then cost one election, as before |
 
 In the simulator, noisy leaders of a lost zone are replaced within 25 ms, where they had 120. In namespaces on a crowded host, followers stood after 20 ms.
+The simulator's random runs have no zones, so only `SilenceCostTest` keeps this tested. A build that gave them zones passed 36 runs, in which a zone was suspected four times.
 
 ## A vote in one sync
 

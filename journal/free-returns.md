@@ -73,6 +73,20 @@ So 60% is the threshold, which trades against wrong elections, and most of the r
 
 **The calm run's gap of 51 ms is the disk.** Two traced minutes (`2b77727e`) had waits of 52, 30, 21 and 17 ms. In each, two members' log writers were in one write or sync for 43, 22, 16 and 13 ms, and used no processor time.
 
+## Real cuts
+
+`verify/cuts zone --warmup 35` at `d6c9d9b70`, on the idle host with 19 s stolen: two partitions, 300,000 a second, one run, with no refusal or violation. Its waits are rounded up by at most an eighth.
+
+| Leaders lost, of three | Longest wait at the cut, ms | At the return |
+|---|---|---|
+| 3 | 92 | 42 |
+| 1 | 46 | 38 |
+| 3 | 46 | 25 |
+
+The first cut misses the limit of 70 ms, and all miss the aim of 35. The run was not traced, so the first is not explained. Its gateways have no warm-up, and linked their code for resuming then, which cost 10 ms elsewhere.
+Its 18 processes take no cores of their own, and the run's p50 was 4.5 ms and its p99 16. So returns are not free here, and how much of them is the full host is not known.
+In the second round only one lead reached the zone before the cut, as in every run of the script so far. That is not explained either.
+
 ## Rolling restarts
 
 `chaos rolling-restart` on the idle host, in one traced run at `d3913ac4`. These are the longest waits, in ms. It stands in for an upgrade, whose steps are the same.

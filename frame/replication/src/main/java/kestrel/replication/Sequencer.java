@@ -272,6 +272,9 @@ final class Sequencer implements LogAuthor, QuotaScheduler.Rounds {
             sendOff(true, true, nowNanos);
         }
         boolean more = feedback.take(filling, log.commitStamp(), inbox.isFlooded(), atLeisure);
+        if (feedback.keepsShardWaiting()) {
+            seals.await();
+        }
         filling.isLong = isLong && filling.inputs.size() >= LARGE_ROUND_BYTES;
         if (order.hasOrderLog()) {
             passStamp(feedback.waitingStamp());

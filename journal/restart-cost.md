@@ -192,6 +192,18 @@ This is probably why slow storms had more to regenerate. A shard's rest now ends
 **The goal of 4.5 s is missed.** The best load and the short replay would add up to 4.2 s, but no run has shown both. In the last run the funds members and the generator used twice their usual processor time, and why is not known.
 The deep shard takes 2 to 3 s to load with under 1 s of processor time. The next suspect is the disk, since every process drops its log from the page cache and reads it again.
 
+### It is the processor, not the disk
+
+One storm on a quiet machine took 5.3 s, with the median process live at 3.3. The forty used 85 s of processor time in 4 s, so 32 cores can't finish before about 2.6 s.
+The deep shard's threads spent over 2 of their first 3 s waiting for a core, and its replay then runs alone.
+
+| Tried | Result |
+|---|---|
+| Starting the processes with the most to load first, and the rest as cores come free (branch `trial/start-order`) | 5.1 s, which is within the noise. The deep twin still waited 2 s, and a late starter with 4 MB to replay took 4.6. Not kept |
+| A lower priority for small processes while they start | Not built. Without privileges a process can't take its priority back |
+
+What is left is a cheaper start, since a main thread takes about 1 s and the compilers 0.7, or fewer processes with more shards each.
+
 ## Memory is higher than in 0.5.0: traced, not fixed
 
 On an idle machine, at `a5fc1bd6`, the default layout's matching processes peaked at 573 and 518 MiB, against 0.5.0's 451 and 429. Funds and settlement were within about 2%.

@@ -92,7 +92,7 @@ Their effect at saturation, and on `chaos giant-sweep`, was not timed.
 **The target is still missed, and funds is not the largest part.** A request at the p99 spends 26 to 33 ms in matching and 10 to 16 ms in reporting, and the sender is 11 to 28 ms late.
 The busiest pair has a fifth of the requests and some 20,000 trades of a wave. Its cancels keep their place behind those, which take 10 ms at the 0.5 µs each that a crowded host measured.
 
-So a sweep now fetches its makers ahead, through several levels' queues at once (`SweepPrefetch`). One shard alone, on a crowded host and with a cold cache, wrote the same bytes with it. It was not timed in a cluster.
+So a sweep now fetches its makers ahead, through several levels' queues at once (now [`UpcomingOrders`](quick-uncross.md#the-whole-venue-and-its-floor)). One shard alone, on a crowded host and with a cold cache, wrote the same bytes with it. It was not timed in a cluster.
 
 | A market sell against bids at 300 prices | Median ns a trade: without, with | Pairs of runs that it won |
 |---|---|---|
@@ -100,6 +100,21 @@ So a sweep now fetches its makers ahead, through several levels' queues at once 
 | 4,000 of 300,000 | 551, 480 | 9 of 15 |
 
 The first three pairs on the large book showed no gain, and it was nearly dropped. Its levels are so long that only a few queues can be walked together. Fetching 256 makers at a time was no better.
+
+### A wave, thread by thread
+
+Three runs with probes, on a quiet 32-core machine, had a p99 of 31, 31 and 33 ms, against a goal of 20. The probes are in branch `measure/hard-cases`. A wave is about 125,000 trades, or 3.3 MB of results.
+
+| Thread | Busy, ms | Done after, ms |
+|---|---|---|
+| The busiest pair's shard, at about 0.6 µs a trade | | 28 to 32 |
+| Each of two gateways, routing reports | 18 to 24 | 32 to 41 |
+| The client's five threads together | 54 to 58 | 36 to 44 |
+| Deciding in funds, which no result waits for | 91 to 104 | 139 to 173 |
+
+So the hot shard alone takes longer than the goal, and a gateway's one loop nearly does. Both would have to be about twice as quick.
+
+**Tried, and no better:** a gateway that serves the shard with the smallest backlog first. Alternating by the second in one run, 1,999 results of a wave took over 20 ms with it, and 1,657 without. A crowded host had shown the opposite.
 
 Dividing an entry between funds' batches was not built. A batch would have to log a place within an entry, and reads and the audit take funds to be between entries.
 

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import kestrel.client.Client;
 import kestrel.client.Event;
@@ -24,7 +25,9 @@ import kestrel.protocol.TimeInForce;
 import kestrel.protocol.client.Accounts;
 import kestrel.protocol.funds.Call.Transfers.Row;
 import kestrel.simworld.Host;
+import kestrel.simworld.Packets;
 import kestrel.simworld.World;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -57,18 +60,7 @@ class PathCostTest {
                         ROUND_TRIP.dividedBy(2).minusNanos(100_000),
                         ROUND_TRIP.dividedBy(2).plusNanos(100_000));
         world.network().pace(ROUND_TRIP);
-        Duration none = Duration.ZERO;
-        Scenario scenario = new Scenario(
-                partitions, MATCHING, SHARDS, SHARDS, 1, 1, none, none, none, List.of(), false, false, TUNING);
-        Cluster cluster = new Cluster(world, Blueprint.draw(scenario, Allowance.UNLIMITED, world.newRandom()));
-        await(cluster, cluster::isLive);
-        List<Sender> senders = IntStream.rangeClosed(1, partitions)
-                .mapToObj(account -> new Sender(cluster, account))
-                .toList();
-        senders.forEach(sender -> sender.fund(cluster));
-        world.runFor(Duration.ofSeconds(1));
-        senders.forEach(Sender::send);
-        world.runFor(Duration.ofMillis(500));
+        Cluster cluster = trade(partitions, UnaryOperator.identity());
 
         resultNanos.clear();
         long before = packets(cluster);
@@ -77,6 +69,41 @@ class PathCostTest {
         Collections.sort(resultNanos);
         assertThat(resultNanos.get(resultNanos.size() / 2) / 1000).isLessThan(medianMicros);
         assertThat((packets(cluster) - before) / 200).isLessThan(packetsPerMilli);
+    }
+
+    @Test
+    void onOneHostTheFollowerThatFeedsNoAwaitedShardIsSentEntriesOnlyEveryFewMilliseconds() {
+        List<Packets> members = trade(1, Blueprint::onOneHost).machines.stream()
+                .filter(Machine::isFunds)
+                .map(machine -> machine.host.packets())
+                .toList();
+        List<Long> before = members.stream().map(Packets::received).toList();
+
+        world.runFor(Duration.ofMillis(200));
+
+        long[] received = IntStream.range(0, members.size())
+                .mapToLong(i -> members.get(i).received() - before.get(i))
+                .sorted()
+                .toArray();
+        assertThat(received[0]).isLessThan(received[1] / 3);
+    }
+
+    /** Returns once the traffic is steady. */
+    private Cluster trade(int partitions, UnaryOperator<Blueprint> layout) {
+        Duration none = Duration.ZERO;
+        Scenario scenario = new Scenario(
+                partitions, MATCHING, SHARDS, SHARDS, 1, 1, none, none, none, List.of(), false, false, TUNING);
+        Cluster cluster =
+                new Cluster(world, layout.apply(Blueprint.draw(scenario, Allowance.UNLIMITED, world.newRandom())));
+        await(cluster, cluster::isLive);
+        List<Sender> senders = IntStream.rangeClosed(1, partitions)
+                .mapToObj(account -> new Sender(cluster, account))
+                .toList();
+        senders.forEach(sender -> sender.fund(cluster));
+        world.runFor(Duration.ofSeconds(1));
+        senders.forEach(Sender::send);
+        world.runFor(Duration.ofMillis(500));
+        return cluster;
     }
 
     private static long packets(Cluster cluster) {

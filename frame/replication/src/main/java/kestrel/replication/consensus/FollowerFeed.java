@@ -96,6 +96,16 @@ final class FollowerFeed {
         return link.isOpen();
     }
 
+    boolean isAtLeisure() {
+        return atLeisure;
+    }
+
+    /** For a follower that gathers its syncs (see {@link SyncPace}): until when a few new entries may wait for more. */
+    long gathersUntil() {
+        long waitingBytes = log.log.end() - next;
+        return atLeisure && waitingBytes > 0 && waitingBytes < CatchUpPace.PIECE_BYTES ? newsAt() : Long.MIN_VALUE;
+    }
+
     /** On its present connection. */
     boolean hasBeenSentAll() {
         return hasAnswered() && next == log.log.end();
@@ -182,8 +192,11 @@ final class FollowerFeed {
     private long dueNanos(long sharedDurable) {
         // A follower that knows the leader's sync works out the commit itself.
         boolean news = sharedDurable > toldDurable || log.commit() > Math.max(toldCommit, toldDurable);
-        long newsNanos = atLeisure ? Math.min(LEISURELY_NEWS_NANOS, group.leaderWatch.heartbeatNanos()) : 0;
-        return news ? sentAt + newsNanos : heartbeatAt();
+        return news ? newsAt() : heartbeatAt();
+    }
+
+    private long newsAt() {
+        return sentAt + (atLeisure ? Math.min(LEISURELY_NEWS_NANOS, group.leaderWatch.heartbeatNanos()) : 0);
     }
 
     private void restart(Cursor from) {

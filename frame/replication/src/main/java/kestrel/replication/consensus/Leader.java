@@ -36,6 +36,7 @@ public final class Leader {
     private final long markOutNanos;
     private final long maintenanceNanos;
     private final CommitLag lag;
+    private final boolean sharesHost;
     private Membership membership;
     /** Entries after this position carry the current membership. */
     private long changedAt;
@@ -59,6 +60,7 @@ public final class Leader {
         feeds = group.peers.stream()
                 .map(peer -> new FollowerFeed(group, peer, log, store, nowNanos))
                 .toArray(FollowerFeed[]::new);
+        sharesHost = !group.host.mesh().spec().isSpread();
         termStart = log.log.end();
         changedAt = termStart;
         membership = Membership.of(log.tail().epoch());
@@ -183,7 +185,9 @@ public final class Leader {
             FollowerFeed other = feeds[1 - i];
             long sharedDurable = membership.counts(feeds[i].member) ? log.log.durable() : 0;
             boolean isSpare = membership.counts(other.member) && isKeepingUp(other, nowNanos);
-            deadline = Math.min(deadline, feeds[i].step(nowNanos, sharedDurable, isSpare));
+            boolean gathers = sharesHost && isSpare && !other.isAtLeisure() && nowNanos < feeds[i].gathersUntil();
+            long due = gathers ? feeds[i].gathersUntil() : feeds[i].step(nowNanos, sharedDurable, isSpare);
+            deadline = Math.min(deadline, due);
         }
         return deadline;
     }

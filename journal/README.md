@@ -94,6 +94,7 @@ Why Kestrel is as it is: each problem, the options tried, and the wrong guesses.
 | [Lean loops](lean-loops.md) | What does a turn cost, and which packets and wake-ups can go? |
 | [Every hop, and the disk's tail](hops-and-the-disk.md) | Where does a request's time go, and what holds up a sync? |
 | [Shared memory, and loops that stay awake](shared-memory-links.md) | What do hops on one host cost, and is there a quicker way to sync? |
+| [Waits on one host](one-host-waits.md) | Where do the typical request and the slowest wait, and does the order of a turn matter? |
 | [The cost of the path](path-cost.md) | What do gateways, links, matching and the generator cost, and why are batches spaced again? |
 | [Small machines](small-machines.md), [scaling out](scaling-out.md) | What changes on a real network, and what do more machines buy? |
 | [Partitions](partitions.md), [three zones](three-zones.md) | How can an absent partition hold up only its own accounts, and what happens at 2 million a second? |

@@ -95,6 +95,8 @@ It breaks ties in elections and picks the successor of a planned hand-over. The 
 In the simulator, stalls that followed the lead moved it three times in a minute, once for each member.
 
 On thirty small machines at 2 million a second, it moved a lead 17 times in a quarter of an hour, 11 of them for stalls of 20 to 37 ms, and balancing the zones then moved others. One such hand-over went to a member
-that had been degraded 25 s before, and cost a p99 of 665 ms for some seconds. So a hand-over now needs a margin of 40 ms, and a successor that has been well for a minute. That has not run there.
+that had been degraded 25 s before, and cost a p99 of 665 ms for some seconds. So a hand-over now needs a margin of 40 ms, and a successor that has been well for a minute. Ten calm minutes there still had ten changes of leader at 2 million a second, and two at 300,000.
+Some were elections after silences of some tens of milliseconds, and the rest hand-overs for stalls of over 40 ms or to balance the zones. So the aim of none is missed on such machines ([the runs](where-the-time-goes.md)).
+In that run a zone's return cost a gap of 5.8 s, and three leads moved within 5 s of its members catching up. The build lacked [the fix for that](bugs/returning-zone-got-leads-at-once.md), which has not run there.
 
 The better log still beats the healthier member in an election. Passing the missing entries to the healthier one first was not built: it would add a round trip and a sync to every gap.

@@ -44,10 +44,10 @@ public final class Stages<G> {
     }
 
     /** Returns once the last group has been used. Tasks may then still be finishing groups, but none fills any. */
-    public void run() {
+    public void run(boolean isWorthStaging) {
         tasks.finishAll();
         G first = groups.getFirst();
-        for (hasMore = work.fill(first); !(hasMore && tasks.callForHelp()); hasMore = work.fill(first)) {
+        for (hasMore = work.fill(first); !(hasMore && isWorthStaging && tasks.callForHelp()); hasMore = work.fill(first)) {
             work.use(first, false);
             if (!hasMore) {
                 return;

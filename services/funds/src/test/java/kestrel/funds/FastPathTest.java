@@ -129,8 +129,8 @@ class FastPathTest {
         long runLong(Predicate<BooleanSupplier> spareThread) {
             group.machine().useSpareThread(spareThread, _ -> Thread.onSpinWait());
             group.follower().useSpareThread(spareThread, _ -> Thread.onSpinWait());
-            longestRun = 600;
-            return run(25);
+            longestRun = 1500;
+            return run(10);
         }
 
         private long run(int steps) {

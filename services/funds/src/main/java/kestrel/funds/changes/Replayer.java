@@ -90,7 +90,7 @@ public final class Replayer {
         Decoder in = batch.body();
         body = in.array();
         while (in.hasRemaining()) {
-            stages.run();
+            stages.run(true);
             Change unread = reader.stoppedAt();
             if (unread != null) {
                 readAndMake(unread, in);

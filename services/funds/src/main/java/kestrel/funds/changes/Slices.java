@@ -18,37 +18,55 @@ public final class Slices {
     private SliceWriter[] writers = {};
     private @Nullable Deferred deferred;
 
-    /** Requests that have been accepted and not yet written. The machine fills it, and then leaves it to a task. */
+    /**
+     * Requests that have been accepted and not yet written. The machine fills it, and then leaves it to a task. It names them by index: storing
+     * a reference marks the collector's card table, where the thread that decodes is marking the same cache line.
+     */
     public final class Deferred {
         /** A mass cancel adds many more than it takes. */
         private static final int CAPACITY = 2 * Lookahead.GROUP;
 
-        private final Request[] requests = new Request[CAPACITY];
-        private final int[] shards = new int[CAPACITY];
-        private final @Nullable Request[] copies = new Request[CAPACITY];
-        private int count;
+        /** A group's own requests, and then room for copies of others. */
+        private final Request[] requests;
 
-        /** The caller's promise that this object will not change before the list has been written. Any other is copied. */
-        public @Nullable Request lasting;
+        private final int firstCopy;
+        private final int[] indexes = new int[CAPACITY];
+        private final int[] shards = new int[CAPACITY];
+        private int count;
+        private int deciding;
+
+        /** Once accepted, those of the group must not change until the list has been written. */
+        public Deferred(Request[] group) {
+            firstCopy = group.length;
+            requests = Arrays.copyOf(group, firstCopy + CAPACITY);
+        }
+
+        /** Says which of the group's requests is being decided, so that it need not be copied. */
+        public void onDeciding(int index) {
+            deciding = index;
+        }
 
         public void write() {
             SliceWriter[] known = writers;
             for (int i = 0, limit = count; i < limit; i++) {
-                known[shards[i]].request(requests[i]);
+                known[shards[i]].request(requests[indexes[i]]);
             }
             count = 0;
         }
 
-        @SuppressWarnings("ReferenceEquality") // The promise is about one object.
+        @SuppressWarnings("ReferenceEquality") // Only that very object is sure to last.
         private void add(int shard, Request request) {
-            requests[count] = request == lasting ? request : copyOf(request);
+            indexes[count] = request == requests[deciding] ? deciding : copy(request);
             shards[count++] = shard;
         }
 
-        private Request copyOf(Request request) {
-            Request copy = copies[count];
-            copies[count] = copy = copy != null ? copy : new Request();
-            return copy.copyFrom(request);
+        private int copy(Request request) {
+            int index = firstCopy + count;
+            if (requests[index] == null) {
+                requests[index] = new Request();
+            }
+            requests[index].copyFrom(request);
+            return index;
         }
     }
 

@@ -29,9 +29,9 @@ final class RequestGroup {
     /** Whether any is marked once. What those need is gathered in tables' own lists, which only the machine's thread may use. */
     boolean hasNamed;
 
-    RequestGroup(Prefetch prefetch, Slices.Deferred accepted) {
+    RequestGroup(Prefetch prefetch, Slices slices) {
         this.prefetch = prefetch;
-        this.accepted = accepted;
+        accepted = slices.new Deferred(requests);
     }
 
     void fetch() {
@@ -41,5 +41,13 @@ final class RequestGroup {
             }
         }
         prefetch.fetch();
+    }
+
+    /** For requests that another core may have decoded. Each will be given its session, and a write must first take its line from that core. */
+    void takeOver() {
+        for (int i = 0; i < requestCount; i++) {
+            requests[i].session = 0;
+        }
+        prefetch.fetchDecoded(requests, requestCount);
     }
 }

@@ -30,7 +30,11 @@ final class RequestPipeline implements Stages.Work<RequestGroup> {
     /** Bounds what is held. A round of a real leader has less. */
     private static final int MOST_RUNS = 4096;
 
-    private static final int LONG_QUEUE_BYTES = 2048;
+    /**
+     * Some 700 plain requests. For fewer, moving the slices to another core and back costs more than the stages save. See
+     * journal/one-partition.md.
+     */
+    private static final int STAGED_BYTES = 8192;
 
     /** How far the queue has been decoded. */
     private static final class Place {
@@ -56,7 +60,7 @@ final class RequestPipeline implements Stages.Work<RequestGroup> {
         this.slices = slices;
         this.decider = decider;
         stages =
-                new Stages<>(state.sideTasks, () -> new RequestGroup(new Prefetch(state), slices.new Deferred()), this);
+                new Stages<>(state.sideTasks, () -> new RequestGroup(new Prefetch(state), slices), this);
     }
 
     /** The envelope to read the next message into. A run that is queued keeps it. */
@@ -84,11 +88,12 @@ final class RequestPipeline implements Stages.Work<RequestGroup> {
         if (runCount == 0) {
             return;
         }
+        boolean isWorthStaging = bytes.size() >= STAGED_BYTES;
         // Decoding writes to it all the time. The collector would have moved an old one into a cache line with what
         // deciding reads.
-        place = bytes.size() > LONG_QUEUE_BYTES ? new Place() : place;
+        place = isWorthStaging ? new Place() : place;
         place.startedRuns = 0;
-        stages.run();
+        stages.run(isWorthStaging);
         // The caller may hold the next envelope, so that run stays the next.
         Collections.swap(runs, 0, runCount);
         runCount = 0;
@@ -115,7 +120,7 @@ final class RequestPipeline implements Stages.Work<RequestGroup> {
     @Override
     public void use(RequestGroup group, boolean isStaged) {
         if (isStaged) {
-            group.prefetch.fetchDecoded(group.requests, group.requestCount);
+            group.takeOver();
             slices.deferTo(group.accepted);
         }
         decider.accept(group);

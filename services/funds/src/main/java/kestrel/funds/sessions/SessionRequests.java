@@ -242,7 +242,7 @@ public final class SessionRequests {
     private void decide(
             Attachment from, Envelope sender, RequestGroup group, int index, long highest, boolean isFenced) {
         Request request = group.requests[index];
-        group.accepted.lasting = request;
+        group.accepted.onDeciding(index);
         boolean isNew = request.number > highest || sessions.isUnanswered(from.slot(), request.number);
         if (!canUseFastPath || !isNew || isFenced || !takesFastPath(from, group, index)) {
             admission.answerForwarded(from);

@@ -67,6 +67,8 @@ One run on the idle host had six builds take turns (commit `2c1beda4`), with bat
 
 So rows are most of the cost. The last two are worth three more runs. They are not taken yet, since the follower, which runs none of this code, differed between these builds by up to 14%.
 
+Counts and answers have since become [cheaper to undo](one-partition.md#what-was-built), which leaves 7%.
+
 ## Hand-overs
 
 `chaos hand-overs` on the same host had gaps of 12.5 to 19.9 ms in six hand-overs. Traces gave these milliseconds from the old leader's last batch:

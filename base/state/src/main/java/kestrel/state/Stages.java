@@ -47,7 +47,9 @@ public final class Stages<G> {
     public void run(boolean isWorthStaging) {
         tasks.finishAll();
         G first = groups.getFirst();
-        for (hasMore = work.fill(first); !(hasMore && isWorthStaging && tasks.callForHelp()); hasMore = work.fill(first)) {
+        for (hasMore = work.fill(first);
+                !(hasMore && isWorthStaging && tasks.callForHelp());
+                hasMore = work.fill(first)) {
             work.use(first, false);
             if (!hasMore) {
                 return;

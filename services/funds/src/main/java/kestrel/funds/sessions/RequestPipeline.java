@@ -59,8 +59,7 @@ final class RequestPipeline implements Stages.Work<RequestGroup> {
         screening = new Screening(state);
         this.slices = slices;
         this.decider = decider;
-        stages =
-                new Stages<>(state.sideTasks, () -> new RequestGroup(new Prefetch(state), slices), this);
+        stages = new Stages<>(state.sideTasks, () -> new RequestGroup(new Prefetch(state), slices), this);
     }
 
     /** The envelope to read the next message into. A run that is queued keeps it. */

@@ -45,6 +45,7 @@ Why Kestrel is as it is: each problem, the options tried, and the wrong guesses.
 | [Orders' names](order-names.md) | What must a FIX session remember, and what can the core's events carry? |
 | [Fast FIX and WebSocket](fast-text-apis.md) | What keeps them from 300,000 a second within 10 ms? |
 | [A flat FIX session, and a shorter store](flat-fix-session.md) | What did a FIX request cost its gateway and the disk, and what is left? |
+| [FIX at the peak](fix-at-the-peak.md) | Where do a FIX request's time and bytes go, and what keeps its p99 over 10 ms? |
 | [Timers with generations](timer-generations.md) | How can no copy of a call, and no wait, make cancel on disconnect go wrong? |
 | [An extensible format](extensible-format.md), [the active version](active-version.md) | How is a field or a record added, and how can the old release come back after an upgrade? |
 | [Controls](controls.md), [receipts](receipts.md), [flat receipts](flat-receipts.md) | What do mass cancels, timers and safe repeats cost? |

@@ -65,7 +65,9 @@ A gap of 0.5 ms between a session's blocks, in place of 0.2, should halve the 20
 - I cached every enum's lower-case words by class. One enum asks for its own word while it is being made, so the gateway died at its first HTTP request. That was never on the main line.
 - With `-XX:PerMethodTrapLimit=0`, which every process has, making a lambda that captures something is a native call: 39 ns against 8.
 
-## What stands in the way
+## What stood in the way
+
+[The next attempt](fix-at-the-peak.md) measured these, and found others.
 
 1. **The disk.** One device takes all processes' writes, and 590 MB a second is the most that it has been seen to take. Receipts keep funds' snapshots running at their full pace, and while nothing is trimmed every new segment is written twice.
    The kernel charged the archive's threads with five times the bytes that they copy. That may only be how it counts large pages, and is not explained.

@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Lets the copies of a busy log that share an {@link Archive} write each stretch once, and read it back once. A copy that has read a
  * stretch back says so in a small file, and the others take its word. Otherwise three members would move six times the log's bytes.
+ * See journal/fix-at-the-peak.md.
  *
  * <p>The file is only a hint. It is not synced, and a copy that finds it missing, torn or about other entries does the work itself.
  * Every call blocks, and only one thread may make them.

@@ -7,7 +7,7 @@ import kestrel.protocol.funds.SessionStoreCall;
 
 /**
  * Estimates how long the machine takes over a gateway's message, in bytes of plain requests. A leader sizes its rounds and batches by
- * this. A FIX request brings twelve times the bytes of a plain one, and only twice the work.
+ * this. A FIX request brings twelve times the bytes of a plain one, and only twice the work. See journal/fix-at-the-peak.md.
  */
 final class MessageCosts {
     /** No shorter message is worth a look, and a crowd's clients send little else. */

@@ -39,9 +39,9 @@ The disk takes each byte of the funds log three times, three times more as the z
 | **A leader sizes its rounds by work, and not by bytes** (`MessageCosts`). A FIX request brings twelve times a binary one's bytes, so a round had 27 requests, a batch 40, and every burst counted as a backlog. With it, a store's bytes are copied a block at a time | The end of saturation: 6.9 / 28 ms in one quiet run |
 | A pending receipt is found through a small table of recent places. Hashed ids are read and written a word at a time, when the request before had a label | 0.94 of the leader's time, in `time-machines`. Binary requests 0.99 |
 | The store leaves out an id that a name gives, spare bytes of lengths, and names that a report implies | The funds log: 171 to 178 bytes a request before, and 155 after. It costs a session two more hashes a report, about 3% |
-| **The copies of a busy log take turns at their archive** (`ArchiveTurns`) | The archive wrote 1.6 times the funds log and read 4.2 times it. Now 1.0 and 2.0, or 1.2 and 3.2 on an overloaded host |
+| **The copies of a busy log take turns at their archive** (`ArchiveTurns`) | The archive wrote 1.6 times the funds log and read 4.2 times it. Now 1.0 and 2.0, or 1.2 and 3.2 on an overloaded host. With the next two, the disk read 239 MB a second and not 341, and the run had 7.8 / 29 ms |
 | A gateway routes a named request's results without decoding them (`NamedResult`) | Not timed by itself. That decoding was 45% of its loop |
-| A shard reports a tracked order's state without objects | Not timed by itself. They were over half of its garbage, and shards collected 75 times in 12 s, for 2 ms each |
+| A shard reports a tracked order's state without objects | The shards collected 28 times in 12 s, and not 75, for 2 ms each |
 | A session spaces its blocks by how long the oldest has waited | Not timed by itself. Eight blocks at 0.2 ms were used up after 1.6 ms, and new orders then stayed in the gateway |
 | A funds log keeps 16 trimmed segments, and not 4 | Not timed. It spares zeros only once the log is trimmed in bulk, which is after these short runs |
 | A session that moves parses its store once, reads four pieces at a time, and the warm-up runs that code | Not timed by itself. A gateway's kill at 30,000 a second for each session had a gap of 279 ms, on a crowded host |

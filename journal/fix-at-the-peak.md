@@ -1,7 +1,7 @@
 # FIX at the peak
 
 The target is a p99 of 10 ms at 300,000 requests a second through FIX alone, with text `ClOrdID`s. **It is still missed.** After [the flat session](flat-fix-session.md) the venue stood at the edge of
-saturation: two quiet runs had a p50 / p99 of 22 / 880 and 12 / 47 ms, and an earlier commit did the same in turn, so nothing had regressed. It no longer saturates.
+saturation: two quiet runs had a p50 / p99 of 22 / 880 and 12 / 47 ms, and an earlier commit did the same in turn, so nothing had regressed. It no longer saturates. The last quiet run had **7.8 / 29 ms**, at `275b3c5c4`.
 
 Each run below is `bench --door fix --accounts 200000 --ramp --warmup 20 --seconds 15 --check-later`, on a 32-core Zen 3 that ran nothing else, with every answer checked. They are single runs, of builds with
 throwaway probes. The probes' buckets are a quarter wide, and those of blocks, commits and syncs count each once, however many requests it had.
@@ -43,10 +43,13 @@ The disk takes each byte of the funds log three times, three times more as the z
 | A gateway routes a named request's results without decoding them (`NamedResult`) | Not timed by itself. That decoding was 45% of its loop |
 | A shard reports a tracked order's state without objects | The shards collected 28 times in 12 s, and not 75, for 2 ms each |
 | A session spaces its blocks by how long the oldest has waited | Not timed by itself. Eight blocks at 0.2 ms were used up after 1.6 ms, and new orders then stayed in the gateway |
+| **Each store frees its trimmed blocks at twice the pace at which it adds others.** Any seal used to free 64, and sessions seal 15,000 times a second, so a trim's 10,000 went within milliseconds. A second trim freed the rest of the first at once | **Not timed.** In the worst tenths of a second, blocks took 45 ms while commits took 8 and no session had stalled. By count a trim is about 8 ms of the deciding thread, and sessions that start together trim together |
 | A funds log keeps 16 trimmed segments, and not 4 | Not timed. It spares zeros only once the log is trimmed in bulk, which is after these short runs |
 | A session that moves parses its store once, reads four pieces at a time, and the warm-up runs that code | Not timed by itself. A gateway's kill at 30,000 a second for each session had a gap of 279 ms, on a crowded host |
 
 The archive had seemed to be charged five times what it copies. Three members raced to write the same stretch, and each read it back, twice if another had written it. The charge was not seen again beyond those 1.6 times.
+
+A venue of 0.6.0 with FIX traffic was rolled forward, finalized and rolled again, with 17 reconnections and no violation.
 
 ## Weighed, and not built
 
@@ -57,6 +60,7 @@ The archive had seemed to be charged five times what it copies. Three members ra
 | Leave the target's name out of a cancel | 13 bytes. Its reject must repeat that name, and after a move the session may no longer have it |
 | Receipts on a thread of their own | Handing a receipt over costs what writing it does, and the index must stay with the decision |
 | A cancel counts as applied once its shard has answered that far | About 7% of the leader, of which the table of places has taken half, with no change to what is stored |
+| FIX threads that do not poll; the serial collector in gateways | One run each, with 13 to 42 s stolen, and no gain: p99s of 65 and, without a disk, 38 ms, against 47 for the same build by default |
 | Two FIX threads in a gateway, and not five | They saturated: 248,000 a second, in a disturbed run |
 
 ## Wrong guesses

@@ -18,15 +18,14 @@ public final class SessionStores {
     private static final int BLOCK_WORDS = 64;
     private static final int BLOCK_BYTES = BLOCK_WORDS * Long.BYTES;
 
-    /** A trim of more blocks than this frees them a few with each later seal, of any session store. */
+    /** A trim of more blocks than this frees them a few with each of the session store's later seals. */
     private static final int MOST_FREED_AT_ONCE = 1024;
 
-    private static final int FREED_PER_SEAL = 64;
+    /** Or twice what the seal's block takes, so that the work is spread over half the time to the next trim. */
+    private static final int LEAST_FREED_PER_SEAL = 4;
 
-    // The blocks that a trim has yet to free: their session store, the first one's number, and how many they are.
-    private static final int TRIMMED_STORE = 0;
-    private static final int FIRST_TRIMMED = 1;
-    private static final int TRIMMED = 2;
+    /** Of all session stores. No limit counts these blocks, and a session that has fallen quiet is slow to free its own. */
+    private static final int MOST_UNFREED = (64 << 20) / BLOCK_BYTES;
 
     private static final int WRITER = 0;
     private static final int GENERATION = 1;
@@ -47,14 +46,17 @@ public final class SessionStores {
     /** By the session store's slot, the length up to which room is kept for it. */
     private final LongArray claims;
 
-    /** A busy session trims 10,000 blocks every few seconds, and to free them at once would hold up every order for milliseconds. */
-    private final LongArray trim;
+    /**
+     * By the session store's slot, how many blocks before its start have yet to be freed. The row of {@code NONE} has their sum. A busy
+     * session trims 10,000 every few seconds, and to free them together would hold up every order for milliseconds.
+     */
+    private final LongArray unfreed;
 
     private final Rules rules;
 
     public SessionStores(Memory memory, Rules rules) {
         this.rules = rules;
-        trim = memory.addedIn(Rulebook.V0_7).newArray();
+        unfreed = memory.addedIn(Rulebook.V0_7).newArray();
         sessionStores = memory.newTable(END + 1);
         blocks = memory.newTable(BLOCK_WORDS);
         lookahead = new Lookahead(blocks);
@@ -68,7 +70,7 @@ public final class SessionStores {
     }
 
     public long bytes() {
-        return (blocks.size() - trim.get(TRIMMED)) * BLOCK_BYTES;
+        return (blocks.size() - unfreed.get(NONE)) * BLOCK_BYTES;
     }
 
     public int find(long keyTag, long name) {
@@ -167,30 +169,33 @@ public final class SessionStores {
     }
 
     public void seal(int sessionStore, long start) {
+        long added = Math.ceilDiv(end(sessionStore) - sealed(sessionStore), BLOCK_BYTES);
         sessionStores.set(sessionStore, SEALED, end(sessionStore));
-        freeTrimmed(FREED_PER_SEAL);
+        freeTrimmed(sessionStore, Math.max(LEAST_FREED_PER_SEAL, 2 * added));
         if (start <= start(sessionStore)) {
             return;
         }
         long first = start(sessionStore) / BLOCK_BYTES;
-        long limit = start / BLOCK_BYTES;
-        if (limit - first > MOST_FREED_AT_ONCE && rules.trimSessionStoresGradually()) {
-            freeTrimmed(Long.MAX_VALUE);
-            trim.set(TRIMMED_STORE, sessionStore);
-            trim.set(FIRST_TRIMMED, first);
-            trim.set(TRIMMED, limit - first);
+        long count = start / BLOCK_BYTES - first;
+        if (count > MOST_FREED_AT_ONCE
+                && unfreed.get(NONE) + count <= MOST_UNFREED
+                && rules.trimSessionStoresGradually()) {
+            unfreed.add(sessionStore, count);
+            unfreed.add(NONE, count);
         } else {
-            removeBlocks(sessionStore, first, limit);
+            freeTrimmed(sessionStore, Long.MAX_VALUE);
+            removeBlocks(sessionStore, first, first + count);
         }
         sessionStores.set(sessionStore, START, start);
     }
 
-    private void freeTrimmed(long mostBlocks) {
-        long count = Math.min(mostBlocks, trim.get(TRIMMED));
+    private void freeTrimmed(int sessionStore, long mostBlocks) {
+        long count = Math.min(mostBlocks, unfreed.get(sessionStore));
         if (count > 0) {
-            long limit = trim.add(FIRST_TRIMMED, count);
-            trim.add(TRIMMED, -count);
-            removeBlocks((int) trim.get(TRIMMED_STORE), limit - count, limit);
+            long first = start(sessionStore) / BLOCK_BYTES - unfreed.get(sessionStore);
+            unfreed.add(sessionStore, -count);
+            unfreed.add(NONE, -count);
+            removeBlocks(sessionStore, first, first + count);
         }
     }
 
@@ -210,9 +215,7 @@ public final class SessionStores {
     }
 
     public void remove(int sessionStore) {
-        if (trim.get(TRIMMED_STORE) == sessionStore) {
-            freeTrimmed(Long.MAX_VALUE);
-        }
+        freeTrimmed(sessionStore, Long.MAX_VALUE);
         removeBlocks(sessionStore, start(sessionStore) / BLOCK_BYTES, Math.ceilDiv(end(sessionStore), BLOCK_BYTES));
         sessionStores.remove(sessionStore);
         if (claim(sessionStore) != 0) {

@@ -18,7 +18,7 @@ final class Ticket {
     /** Whether an earlier copy may have reached the venue. */
     final boolean possDup;
 
-    /** See {@link MessageStore#originOf}. */
+    /** See {@link IncomingNumbers#originOf}. */
     int origin;
 
     boolean possResend;

@@ -89,6 +89,7 @@ Within 150 ms most connections have a request waiting, so letting those go first
 
 **Admitting faster showed a stall of 4 s.** Busy clients had missed more than the 512 entries of a replay, and went to catch-up feeds. Up to four of those shared one allowance of twice the live feed's bytes, so none outran it.
 That is by reading: the run had no counters, and the next, with both fixes, needed no feed and had no stall. Now the nearest feed goes first, a few long replays a second are allowed, and a feed with few members has its own index.
+That index, and admitting a socket each 30 µs where the table's runs had 50, came later and are not timed. The last run also had a p99 of 50 ms in the fourth second after the kill, which is not explained.
 
 ### A stop on purpose, and an overload
 
@@ -97,6 +98,12 @@ Both at `bab9b3e30`. Three of four gateways were stopped, 3 s apart. The slowest
 `chaos surge --connections 10000 --rate 200000 --surge 10 --outage 10` offered 2 million a second for 10 s. The venue answered 936,000 a second, with no refusal or election, and 18 clients moved. It was calm 1.0 s after the end,
 and its p99 was 4.1 ms before and after. That offer is 2.1 times what it answered, and not three. The senders were already held back by flow control, so a higher one should only lengthen their own backlog, but that was not run.
 `chaos overload` cannot show this, since its senders make up for all that is overdue.
+
+### The reporting stage since the merge
+
+With four connections it went from 46 µs at `6e830f02` to between 78 and 124. **The cause was not found.** The tail was the suspect, since each result missed the cache in its 4 MiB table, for 4.6% of the loop.
+Linking 1,024 mentions at a time left 3.9% in a profile on other machines, and the stage still takes 31 + 114 µs by its new definition, so no gain shows. Every other stage was 20 to 100% slower too in the same runs, which points to a cause that all loops share.
+Commit `8e80745fa` can time four gateways in one run, with and without the tail and with either collector. It has not been run.
 
 ### The collector
 

@@ -1,7 +1,8 @@
 # One partition at 1.5 million a second
 
 **The target, 1.5 million a second within a p99 of 10 ms, is missed.** The stages described here raised what a saturated partition answers by 18%, from 1.09 to 1.29 million a second
-(one run each, on one idle host of 32 virtual cores, with 2 million accounts). That host was slower than the one on which the build before had answered 1.33 million. The deciding thread is still the limit.
+(one run each, on one idle host of 32 virtual cores, with 2 million accounts). That host was slower than the one on which the build before had answered 1.33 million. Offered 1.5 million in a later run, one partition answered them all, with nothing to spare:
+the median was 91 ms and the p99 228, nearly all of it in the leader's queue. The deciding thread is still the limit.
 
 ## The roofline
 

@@ -75,7 +75,10 @@ Each staged round pays for moving 40 slices to another core and back, and for it
 | The table of orders; the fast path's checks; fetching ahead | 15; 8; 15 | 14; 13; 19 |
 | Feedback itself; sessions; undo | 9; 9; 3 | 7; 12; 4 |
 
-The second build also has an hour of other changes to the loops, so not all of the 18% is proved to be this page's.
+The second build also has an hour of other changes to the loops, so not all of the 18% is proved to be this page's. Both were offered 2.2 million.
+
+Those runs, and the one at 1.5 million, lacked the last row of the first table and the bound of 8 KiB. The final build ran once, on yet another host and with no build beside it, so **it is not shown to be better, or as good.**
+Offered 1.5 million it answered 1.47, at a p99 of 1.25 s. Offered 2.2 million it answered only 1.12: a deep backlog costs a quarter of the rate, and that is the next thing to measure.
 
 ## Bounds, and what failed
 

@@ -61,3 +61,18 @@ A model that wrote none of these changes read each against its earlier form. It 
 | The checker's rules for `overflow`, buying by amount and levels that are cut down | They agree with the manual. The `detail` of an expiry is not judged there |
 | `SilentLeaderTest`, `SilenceDetectorTest` | The first is stricter. The second follows the detector's shorter memory, and adds two cases |
 | `UndoCheck` | It skips a process whose disk is of another release's loader, where it crashed. It still sees this release's own |
+
+## The second review
+
+Another model read the tests that the first had tightened, and the tests and checks that changed since. It ran none of them.
+
+| Test | Verdict |
+|---|---|
+| `Rivals`, `EndedHistoryTest`, `PayoutTest` | Stricter: each only gains a check, and that follows the manual |
+| `SpreadHistoriesTest`, `Script` | New. Every written history must get the same counts from both forms. For doctored random ones only the number of violations is compared, not their names |
+| `Reconciliation`, `Tally`, `BalanceRead` | As strict. Conservation and limits by value are judged once the shares are joined. An asset that was read just as it was certain is set aside, unless it is negative |
+| The checker's mark of a text API | As strict. It excuses `not_received` only for requests that had no mark before, and so were excused already |
+| A rejection under two listings | As strict. A copy that another listing reads still fails |
+| The checker's rules for `oco`, trailing stops and icebergs | They agree with the manual, and [an independent book](outside-check.md#the-second-check-of-release-070) agrees with the venue. An iceberg's thousandth is of a replace's total, as the manual now says |
+| `Statements` | As strict. An ended order's fate has conditions only if it never entered, as before |
+| `FastPathTest`, `RevocationTest`, `Doctored`, `PacerTest`, `PathCostTest`, `SilenceCostTest`, `SilenceDetectorTest` | They follow the code, or gain cases. `FastPathTest` has 10 runs of up to 1,500 requests where it had 25 of up to 600 |

@@ -229,3 +229,37 @@ One host of 32 cores ran it all, at a load of 50 to 250, so the rates were low. 
 | One partition, and market history | `efa679bc` | 72011 | 14 | 33,280 | Only `filled` |
 
 **The missing `filled`.** A buy by amount that bought nothing has none in the list of closed orders, where terms of zero mean that they are unknown. It [has been fixed](bugs/closed-buy-by-amount-lacked-filled.md).
+
+## The second check of release 0.7.0
+
+Another model that wrote none of the product repeated those runs, after funds' pipeline, the FIX store, elections and the uncross had changed. It wrote two more recorders from the manual, which are not in this repository either.
+
+| Recorder | Clients | Judged |
+|---|---|---|
+| Orders | HTTP, WebSocket, FIX, a drop copy and `send` place stops, trailing stops, `oco`s and icebergs, and cancel and replace them. An operator changes fee classes, relists a pair, holds auctions and reverses trades | Every event against a book of its own, with a breaker and a firm; each fee and rebate against the rates at the order's acceptance; the ledger; final balances and locks; a deposit, a lock and an order's value that would overflow |
+| Payouts | Ten clients withdraw, and send copies to every venue that runs, while `examples/custody.py` reads them all. One backup is restored beside the venue, and then beside its successor. Each venue has faults, and the witness goes away | Each confirmed payout is in the last ledger once, and custody pays it once; a superseded venue pays nothing new; epochs rise; the second restore needs `--supersede` |
+
+Eight falsifications of their records were each found. The first book believes `stale`, `short_lock` and `pair_relisted`, and its orders have no expiry times and ample money.
+One host of 32 cores ran it all, at a load of 110 to 180.
+
+| Run | Commit | Seed | Faults | Checked | Result |
+|---|---|---|---|---|---|
+| One partition, and a restore | `a6f6d634` | 73001 | 9 | 21,505 requests | Passed |
+| Three partitions, and a restore | `a6f6d634` | 73002 | 10 | 21,582 requests | A mass cancel and a timer, below |
+| Payouts | `a6f6d634` | 73003 | 59 | 1,527 payouts, 1,147 of them booked again | Seven repeats, below |
+| Orders, without icebergs | `a6f6d634` | 73004 | 18 | 20,529 steps of the books, with 2,185 triggers | Passed, but an order's overflow was not reached: its replace was rightly rejected |
+| Power loss, with the witness on a disk of its own | `a6f6d634` | 73005 | 8 cuts | 73,548 fills | Passed |
+| Orders, three partitions | Icebergs' branch | 73006 | 17 | 1,910 triggers, 1,579 parts of icebergs | Passed |
+| From 0.6.0's jars, back, forward and `finalize` | `287435fb` | 73007 | 13, and 33 restarts | 96,715 requests | Passed |
+| Payouts, two partitions, with a forced promotion while the live site is paused | `287435fb` | 73008 | 55 | 1,870 payouts | Passed |
+| 45 surplus connections, beside 32,000 requests a second | `287435fb` | 73010 | 9 | 12,106 requests | Passed |
+
+Nothing was found in the product. Three findings were the checks'. The first two were changed after they had failed, the same records were judged again, and nobody else has reviewed that.
+
+| The check | Was wrong because | Now |
+|---|---|---|
+| A mass cancel's removals precede whatever is sent after its acknowledgement | [Another partition's request may overtake it](../docs/partitions.md), and some did, within 0.7 s of a cut | That holds within its partition. Other partitions' requests count from its `done` |
+| A venue gives no 200 for a withdrawal before its claim, or after its successor's | All seven were `repeated`, for payouts that the witness had, under the older epoch. The manual now says so | Only such repeats pass, and each must be in the last ledger once |
+| A timer of 1 s does not fire | The starved recorder read nothing from that socket for 2.7 s | Unchanged |
+
+With `-XX:ActiveProcessorCount=4`, which the recorder gives processes at low rates, none has a second thread. Only the last run above had those, and funds' spare thread hardly worked in it.

@@ -317,15 +317,15 @@ class OperatorCommandsTest {
         assertThat(succeed("balances")).contains("\n2,GOLD,100,100,0,", "\n4,USD,1000,1000,0,", "\n0,GOLD,0,0,0,");
         assertThat(rows(succeed("history --account=2 --order=7")))
                 .startsWith(
-                        "new,,GOLD-USD,1,7,sell,gtc,10.5,10,,,2,GOLD,10,,,,,,,,,,",
-                        "resting,,GOLD-USD,1,7,sell,,10.5,10,,,2,,,,,,,,,,,,",
-                        "fill,reversed,GOLD-USD,2,7,sell,,10.5,4,1,maker,2,,,0,,false,,,,,,,")
+                        "new,,GOLD-USD,1,7,sell,gtc,10.5,10,,,2,GOLD,10,,,,,,,,,,,,,,,",
+                        "resting,,GOLD-USD,1,7,sell,,10.5,10,,,2,,,,,,,,,,,,,,,,,",
+                        "fill,reversed,GOLD-USD,2,7,sell,,10.5,4,1,maker,2,,,0,,false,,,,,,,,,,,,")
                 .contains(
-                        "posting,trade,GOLD-USD,,,,,,,1,,0,GOLD,0.04,0,,false,,,,,,,",
-                        "cancel,,GOLD-USD,3,8,,,,,,,2,,,,,,,,,,,,",
-                        "done,cancelled,GOLD-USD,3,7,,,,,,,2,GOLD,6,,,,,,,,,,",
-                        "done,applied,GOLD-USD,3,8,,,,,,,2,,,,,,,,,,,,")
-                .endsWith("posting,reverse_trade,GOLD-USD,,,,,,,1,,2,GOLD,4,0,,false,,,,,,,")
+                        "posting,trade,GOLD-USD,,,,,,,1,,0,GOLD,0.04,0,,false,,,,,,,,,,,,",
+                        "cancel,,GOLD-USD,3,8,,,,,,,2,,,,,,,,,,,,,,,,,",
+                        "done,cancelled,GOLD-USD,3,7,,,,,,,2,GOLD,6,,,,,,,,,,,,,,,",
+                        "done,applied,GOLD-USD,3,8,,,,,,,2,,,,,,,,,,,,,,,,,")
+                .endsWith("posting,reverse_trade,GOLD-USD,,,,,,,1,,2,GOLD,4,0,,false,,,,,,,,,,,,")
                 .hasSize(16);
         assertThat(fail("history --account=2 --order=99")).contains("no order 99");
 

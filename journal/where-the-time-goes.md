@@ -1,5 +1,8 @@
 # Where the time goes
 
+**Two million a second is held, with a standby and every answer checked. The latency is not within twice the limit:** the median is 31 to 40 ms, where the quickest chain that does no work takes 8.
+[What stands in the way](#what-stands-in-the-way) is at the end.
+
 ## The question
 
 Written before any machine was borrowed. One host cannot answer it: its packets are nearly free, its links are not paced, and 32 cores do not hold the cluster and its generators.
@@ -52,10 +55,89 @@ On the same machines (seed 381256318), which by then lost up to 60% and had a me
 All clients of a lost gateway went to the next one, whose loop was then saturated. Each gateway also took half of all results, since six gateways do not divide among four partitions.
 Healthy members called themselves sick for 2.5 s, because their links to the lost zone were cut, and the order log's new leader handed over again for that.
 
-## Which layout?
+## Finding a layout
 
-The second question, again written first: **on the quieter of the machines to be had, which division of 120 cores among partitions, gateways and matching gives the lowest latency at 2 million a second, and keeps the rate without a zone?**
+The next questions were also written before the machines were borrowed: which layout is quickest and keeps the rate without a zone, and what ends the collapses below?
+From here on a fifth more machines were started than needed, and the noisiest given back. That helped little, since the noise moves within minutes. These runs were ended before their closing checks.
 
-The third: **do clients that wait longer before they move end the collapse below, and what do the cuts cost then?**
+| Change | Seed | p50 / p99 | What it showed |
+|---|---|---|---|
+| Three partitions, nine gateways, and [batches at one cadence](order-log-path.md) | 204745951 | 44 / 292 | The order log's commit fell from 9.6 to 3.2, on other machines. But the slowest decider took 1.2 µs a request, and was 90% busy or waiting for a core |
+| Four partitions with two gateways each, which their clients list first | 572995678 | 32 / 301 | Held. The tail is now on the way in and out |
+| The same, with paces drawn at random | 468118408 | **Collapsed**, with no fault | 2,084 moves between gateways in 80 s, and as little as 23% of the rate |
+| A client that keeps moving waits longer each time (`MoveBackoff`); a zone is cut | 209092846 | **Collapsed** to 44%, and recovered after the zone's return | 1,000 moves. By itself it is not enough: clients had toured all eight gateways in 2 s |
+| Six paces and cadences, drawn in one run | 483925333 | 35 to 38 / 196 to 389 | No difference. Pacing is not the limit |
+| Clients list only their partition's gateways; a zone is cut | 580506986 | 35, and 90% of the rate or more throughout | Longest gaps of 230 to 680 ms. Kept, and `init --rate` lays it out |
 
-The last: **does it hold for ten minutes with a standby, through a zone's loss and a planned switch, with every answer checked? And what do the manual's eleven machines give beside the floor and 0.6.0?**
+**The collapse** feeds itself. A client that moves to another partition's gateway makes that take twice the results, forget its recent ones, and read 120 MB a second of logs. That impairs it, so its own clients move.
+
+**The index of orders** spent 65% of its time on one cache miss. Filling it in groups took its thread from 39 to 21% of a core, on average over the matching machines of the two tables.
+The archive and the indexers now also wake without taking a loop's core. With both, a matching loop waits for a core 10% of the time, where it was 17.
+
+## The table again
+
+At `a8beb317`, on four partitions, eight gateways and six matching machines (124 cores), seed 160102809: 60 s, 151 million requests, every answer checked, no refusal and no violation. Twice as much time was stolen as in the first.
+
+| | Typical | Slowest 1% | Half of the machines | 90% | The last | Its busiest thread, as above | Why the last was last |
+|---|---|---|---|---|---|---|---|
+| **Send to result** | **40** | **325** | | | | | |
+| The limit: the floor's quickest chain | 7.6 | 36 | 8.4 | 11 | 20 | | |
+| **To the leader, and until the seal** | **9.1** | **121** | 10 | 12 | 14 | Gateway 42 / 15 / 15 / 29, for input | Three generators and two gateways lost over a third. The senders' own lag was 49 at the p99 |
+| Deciding | 1.3 | 17 | 1.2 | 1.8 | 3.0 | Decider 43 / 4 / 10 / 43, for its loop | More work: three market makers |
+| The partition's commit | 3.5 | 26 | 3.5 | 5.4 | 13 | Leader's loop 34 / 13 / 13 / 40, for input. Its writer is on disk for 10 | funds-11 lost 59% |
+| To the order log | 2.1 | 8.0 | 2.1 | | | | |
+| The order log's commit | 3.2 | 17 | 3.1 | | 8.6 | Loop 25 / 16 / 14 / 44, for input. Its writer is on disk for 26 | order-2 lost 39% |
+| To the shard | 1.9 | 7.9 | 1.9 | 2.0 | 2.2 | | |
+| Matching | 0.9 | 11 | 1.1 | 1.1 | 1.2 | Loop 52 / 13 / 10 / 25, for input | |
+| To the gateway | 2.8 | 18 | 3.0 | 4.0 | 4.0 | | gateway-2 lost 36%, and its partner then had most of their clients |
+| **To the client** | **6.5** | **103** | | | | Sender 41 / 12 / 10 / 38, for input | As on the way in |
+
+Of the 124 cores, 24 computed, 27 were in the kernel, 21 were stolen and 51 were idle. From the partition's commit to the gateway the median fell from 19 to 11 ms, and the ways in and out took that back.
+
+## Ten minutes, with a standby
+
+The question: does it hold for ten minutes with a standby, through a zone's loss and a planned switch? The live site had 120 cores, since settlement and the spare had two machines of 2.
+The standby had the 32 noisier machines, with no added delay, and the witness was a bucket. The first try found that [a standby which fell behind never caught up](bugs/standby-never-caught-up.md).
+
+The second, at `d580ece7` with that fix, had seed 432044735 and 630 s. S1CHECK
+
+| | Got | Aim |
+|---|---|---|
+| The whole run, with its faults | 33 / 2,509 | Twice the floor: **missed** against its quickest chain, at 12 / 37. The other three had 26 to 67 / 146 to 189 |
+| The median second without a fault | 31 / 134 | |
+| The standby's lag, p50 / p90 / most | 30 ms; about 0.4 s; 2.0 s | |
+| A zone with two leaders is cut off for 20 s | Elections after 28 and 48 ms of silence, and no refusal. Longest gap 1.3 s, and 5.8 s after the return. The p99 was over a second for 39 s | 200 ms and 1 s: **missed** |
+| The same in the first try, with the order log's leader, for 15 s | Longest gap 0.5 s, and 0.7 s after the return. At least 98% of the rate in every 5 s | |
+| One partition is cut off for 3 s | The median did not move. The others' gaps cannot be told from those of calm, which are 100 to 430 ms | 150 ms: **not shown** |
+| Changes of leader | 19, of which ten were at no fault | None in calm: **missed** |
+| The planned switch, at the full rate | 5.8 s for the command, a gap of 2.2 s, and nothing lost | |
+
+**Thirteen seconds after the switch the new site refused orders for 50 s.** Its machines had 24 GB of disk for logs and archive together. A standby takes a backup as it starts, and an archive keeps all that follows the last one, so they filled.
+The backup that would have freed them failed once, since a shard's log had been trimmed meanwhile. The second worked, and every waiting request was then answered.
+
+BIGRUN
+
+## The manual's eleven machines
+
+At 300,000 a second, while the ten minutes ran on other machines. Each passed its closing checks, with no refusal.
+
+| | Seed | Seconds | p50 / p99 | Changes of leader in calm | The leader's zone is cut: gap; slow for |
+|---|---|---|---|---|---|
+| The floor, before and after | | 20 | 18 / 50; 17 / 71 | | |
+| `9df69a14` | 976327729 | 660 | 14 / 64 | Two in ten minutes | 118 ms, and then 142; 4.4 s |
+| 0.6.0 | 186629750 | 130 | 12 / 58 | None in 105 s | 214 ms; 0.8 s |
+| `9df69a14` with `--spin`, not checked to the end | | 50 | 16 / 58 | | |
+
+Both releases are under 1.3 times this floor, which only shows that a floor on such machines is no bound: it cannot pass over a slow machine, as the cluster does. No gain over 0.6.0 shows in calm.
+The gap is near its aim of 120 ms, and the slow spell misses its 0.5 s.
+
+XFIVE
+
+## What stands in the way
+
+1. **Stolen time.** A tenth to a sixth of all cores is stolen, and single machines lose 60% for minutes. Inside the cluster a slow copy is passed over. A generator has no twin, and a partition's second gateway cannot take its first one's load cheaply. The slowest 1% spend 208 of their 247 ms on those two ways.
+2. **Packets.** More cores are in the kernel than compute, and half are idle. Six paces gave the same median, and so did spinning at 300,000. An idle hop takes about 1 ms here, and a result takes eight.
+3. **A gateway's loop,** at 57% for 250,000 a second. Without a zone one carries 500,000, at 70% before anything is stolen. Three for each partition would give slack, for 16 more cores.
+4. **The check of the busiest pair** is one thread, which took 0.4 to 0.6 of the rate. Its profile is flat, and mostly misses in hash maps.
+
+A thousand machines were not tried, nor 250 namespaces on this release's last code.

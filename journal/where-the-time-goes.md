@@ -36,7 +36,7 @@ At `cf474bdd`, seed 369100501: 50 s, 131 million requests, every answer checked,
 | To the gateway | 1.8 | 7.9 | 2.0 | 2.0 | 3.8 | | gateway-4's loop was 95% busy or waiting for a core |
 | **To the client** | **6.1** | **76** | | | | Sender 50 / 10 / 9 / 30, for input | Generators that lost up to 49%, and the gateways' long turns |
 
-The columns for machines give each one's own median, among those at which that stage ends. The slowest 1% of whole requests spent 54 ms on the way to the client, 32 in the order log and 29 on the way to the leader.
+The columns for machines give each one's own median, among those at which that stage ends. With so few, 90% is the last but one. The slowest 1% of whole requests spent 54 ms on the way to the client, 32 in the order log and 29 on the way to the leader.
 
 Of the 120 cores, 24 computed, 27 were in the kernel or the tunnel's system calls, 10 were stolen and 58 were idle. So a request costs 25 µs, and half of that is packets, wake-ups and syncs.
 **The machines mostly wait, and for each other:** a hop takes 2 to 4 ms where an idle one takes 1, since each loop paces its writes and shares four cores with the tunnel. The median is 5.2 times the limit.
@@ -89,7 +89,7 @@ At `a8beb317`, on four partitions, eight gateways and six matching machines (124
 | The order log's commit | 3.2 | 17 | 3.1 | | 8.6 | Loop 25 / 16 / 14 / 44, for input. Its writer is on disk for 26 | order-2 lost 39% |
 | To the shard | 1.9 | 7.9 | 1.9 | 2.0 | 2.2 | | |
 | Matching | 0.9 | 11 | 1.1 | 1.1 | 1.2 | Loop 52 / 13 / 10 / 25, for input | |
-| To the gateway | 2.8 | 18 | 3.0 | 4.0 | 4.0 | | gateway-2 lost 36%, and its partner then had most of their clients |
+| To the gateway | 2.8 | 18 | 3.0 | 4.0 | 4.0 | | gateway-3's loop was 85% busy or waiting for a core |
 | **To the client** | **6.5** | **103** | | | | Sender 41 / 12 / 10 / 38, for input | As on the way in |
 
 Of the 124 cores, 24 computed, 27 were in the kernel, 21 were stolen and 51 were idle. From the partition's commit to the gateway the median fell from 19 to 11 ms, and the ways in and out took that back.

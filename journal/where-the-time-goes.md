@@ -1,6 +1,7 @@
 # Where the time goes
 
-**Two million a second is held, with a standby and every answer checked. The latency is not within twice the limit:** the median is 31 to 40 ms, where the quickest chain that does no work takes 8.
+**Two million a second is held for ten minutes, with a standby and every answer checked. The latency is not within twice the limit:** the median is 31 to 40 ms, where the quickest chain that does no work takes 8 to 12.
+A zone's loss still costs seconds, and neither 20 million accounts nor 100,000 connections kept their rate.
 [What stands in the way](#what-stands-in-the-way) is at the end.
 
 ## The question
@@ -115,7 +116,12 @@ The second, at `d580ece7` with that fix, had seed 432044735 and 630 s. All 1.3 b
 **Thirteen seconds after the switch the new site refused orders for 50 s.** Its machines had 24 GB of disk for logs and archive together. A standby takes a backup as it starts, and an archive keeps all that follows the last one, so they filled.
 The backup that would have freed them failed once, since a shard's log had been trimmed meanwhile. The second worked, and every waiting request was then answered.
 
-BIGRUN
+## 20 million accounts and 2,000 pairs
+
+**The rate was not held.** This ran at `a8beb317` on the machines of the second table, for 240 s, with no standby and no fault (seed 248920630). It kept up for 100 s, and answered 1.89 million a second in all, at 276 / 13,656 ms, with 27 million refusals.
+Its 514 million requests and its audit had no violation. Funding took about 5 minutes, and the closing checks 8.
+
+The two busiest deciders were at 70 and 74%, where the busiest had been at 58. The machines of the busiest shard's twins lost 28 and 52% of their time, and leaders changed 19 times. The run cannot tell the larger state from the stolen time.
 
 ## The manual's eleven machines
 
@@ -131,7 +137,13 @@ At 300,000 a second, while the ten minutes ran on other machines. Each passed it
 Both releases are under 1.3 times this floor, which only shows that a floor on such machines is no bound: it cannot pass over a slow machine, as the cluster does. No gain over 0.6.0 shows in calm.
 The gap is near its aim of 120 ms, and the slow spell misses its 0.5 s.
 
-XFIVE
+## 100,000 connections
+
+**Missed.** These machines let a process open 20,000 files, so there were eight gateways of 4 cores in place of four, and ten generators. Half of the connections were WebSockets, all had TLS, and the build was `a8beb317`.
+
+- All connected, at 2.1 GiB for a gateway with 12,500. But the ramp to 300,000 a second stopped at 225,000, and then fell to between 46,000 and 95,000 for most of a minute (seed 151057640). So the kill of a gateway, which came later, shows nothing.
+- Nearly every request is a packet. A gateway took 28,000 to 52,000 segments a second, had under half a core idle, and its threads waited for one for 30 to 45% of the time. The senders were saturated too. Funds was at about 20%.
+- That run, and a second for 100,000 a second, ended when one of `bench`'s WebSockets was told `session_taken`. The second had yet to send an order. Neither reached its closing checks.
 
 ## What stands in the way
 
@@ -140,4 +152,4 @@ XFIVE
 3. **A gateway's loop,** at 57% for 250,000 a second. Without a zone one carries 500,000, at 70% before anything is stolen. Three for each partition would give slack, for 16 more cores.
 4. **The check of the busiest pair** is one thread, which took 0.4 to 0.6 of the rate. Its profile is flat, and mostly misses in hash maps.
 
-A thousand machines were not tried, nor 250 namespaces on this release's last code.
+A thousand machines were not tried, and 250 namespaces were not run again.

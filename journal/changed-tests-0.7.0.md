@@ -64,7 +64,7 @@ A model that wrote none of these changes read each against its earlier form. It 
 
 ## The second review
 
-Another model read the tests that the first had tightened, and the tests and checks that changed since. It ran none of them.
+Another model read the tests that the first had tightened, and the tests and checks that changed since. It ran only those of which the table says so.
 
 | Test | Verdict |
 |---|---|
@@ -72,7 +72,11 @@ Another model read the tests that the first had tightened, and the tests and che
 | `SpreadHistoriesTest`, `Script` | New. Every written history must get the same counts from both forms. For doctored random ones only the number of violations is compared, not their names |
 | `Reconciliation`, `Tally`, `BalanceRead` | As strict. Conservation and limits by value are judged once the shares are joined. An asset that was read just as it was certain is set aside, unless it is negative |
 | The checker's mark of a text API | As strict. It excuses `not_received` only for requests that had no mark before, and so were excused already |
-| A rejection under two listings | As strict. A copy that another listing reads still fails |
+| A rejection under two listings, `RelistedCopyTest` | As strict. A copy that another listing reads still fails |
 | The checker's rules for `oco`, trailing stops and icebergs | They agree with the manual, and [an independent book](outside-check.md#the-second-check-of-release-070) agrees with the venue. An iceberg's thousandth is of a replace's total, as the manual now says |
 | `Statements` | As strict. An ended order's fate has conditions only if it never entered, as before |
 | `FastPathTest`, `RevocationTest`, `Doctored`, `PacerTest`, `PathCostTest`, `SilenceCostTest`, `SilenceDetectorTest` | They follow the code, or gain cases. `FastPathTest` has 10 runs of up to 1,500 requests where it had 25 of up to 600 |
+| `CrowdTest.afterALossNobodyDialsAgain…`, `SubscriptionIndexTest` | The first is new, and its second form pins both ends of the wait. The second keeps its checks on a live feed, and gains one for a catch-up feed |
+| The planted bug `tail-outlives-its-partitions` | The same bug in the new code. It was run, and `TailTest` catches it |
+| `CrowdTest.thousandsOfFollowers…`, for the known issue of one key's crowd | **Narrower:** it has binary clients, and counts packets in simulated time, where the deleted case timed 4,000 WebSockets. That case was run once more on `287435fb`, at a load of 130, and its bug did not show (4.6 ms, then 4.2) |
+| `FixTermsTest`, `FixTradingTest` | Changed by this reviewer. They expected a Reject for `MaxFloor`, which icebergs now take, and `FixIcebergsTest` covers. Both still require one for `MinQty` |

@@ -69,7 +69,7 @@ class FixTradingTest extends FixStory {
                 .expect("150=8|103=8|58=stale");
         ann.send(buy("f", "1e3", "10")).expect("35=3|371=38|373=6|372=D|45=" + (ann.nextOut - 1));
         ann.send(buy("g", "1", "10") + "|44=11").expect("35=3|371=44|373=13");
-        ann.send(buy("h", "1", "10") + "|111=0.5").expect("35=3|371=111|373=5");
+        ann.send(buy("h", "1", "10") + "|110=0.5").expect("35=3|371=110|373=5");
         ann.send("35=D|11=i").expect("35=3|371=55|373=1");
         ann.send("35=V|262=x").expect("35=j|372=V|380=3");
         assertThat(annsOrders()).isEmpty();

@@ -54,6 +54,7 @@ final class RequestBatcher {
             sinceNanos = nowNanos;
             requests = 0;
         }
-        dueNanos = nowNanos + gapNanos;
+        dueNanos = nowNanos
+                + (gapNanos > 0 && kestrel.platform.Trial.is("gather") ? Math.max(gapNanos, 120_000) : gapNanos);
     }
 }

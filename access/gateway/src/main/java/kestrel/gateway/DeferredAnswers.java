@@ -50,7 +50,7 @@ final class DeferredAnswers implements Agent {
                 || !onlyAccepts(view.wrap(frame.array(), messageOffset, frame.size() - messageOffset))) {
             return NONE;
         }
-        if (promptUntilNanos <= nowNanos) {
+        if (promptUntilNanos <= nowNanos && !kestrel.platform.Trial.is("ack")) {
             promptUntilNanos =
                     Math.max(promptUntilNanos, nowNanos - PROMPT_BURST * PROMPT_GAP_NANOS) + PROMPT_GAP_NANOS;
             return NONE;

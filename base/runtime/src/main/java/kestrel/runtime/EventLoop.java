@@ -438,8 +438,16 @@ public final class EventLoop implements Platform, AutoCloseable {
         long sinceNanos = nanos();
         long spentNanos = 0;
         boolean idle = true;
+        long restNanos = kestrel.platform.Trial.is("pause6") ? 6000 : kestrel.platform.Trial.is("pause") ? 2000 : 0;
         while (spentNanos < Math.min(waitNanos, LINGER_NANOS) && (idle = netty.runNow() == 0)) {
             spentNanos = nanos() - sinceNanos;
+            for (long until = Math.min(waitNanos, spentNanos + restNanos);
+                    spentNanos < until;
+                    spentNanos = nanos() - sinceNanos) {
+                for (int i = 0; i < 16; i++) {
+                    Thread.onSpinWait();
+                }
+            }
         }
         lingeredNanos.lazySet(lingeredNanos.getPlain() + spentNanos);
         if (idle && spentNanos < waitNanos) {

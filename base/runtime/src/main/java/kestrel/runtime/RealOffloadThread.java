@@ -129,8 +129,11 @@ final class RealOffloadThread implements OffloadThread, Poller {
 
     private void awaitTask() {
         long untilNanos = System.nanoTime() + LINGER_NANOS;
+        int spins = kestrel.platform.Trial.is("pause") ? 16 : 1;
         while (ownsCore && queue.isEmpty() && System.nanoTime() - untilNanos < 0) {
-            Thread.onSpinWait();
+            for (int i = 0; i < spins; i++) {
+                Thread.onSpinWait();
+            }
         }
         asleep = true;
         if (queue.isEmpty() && !closed) {

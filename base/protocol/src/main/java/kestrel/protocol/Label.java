@@ -41,6 +41,26 @@ public final class Label {
         return index * Long.BYTES < length ? Bytes.getLong(bytes, index * Long.BYTES) : 0;
     }
 
+    public void clear() {
+        if (length != 0) {
+            room(0);
+        }
+    }
+
+    /** Appends a {@link #word} that is not zero to a text of whole words. */
+    public void addWord(long word) {
+        int at = length;
+        Bytes.putLong(room(at + Long.BYTES - Long.numberOfLeadingZeros(word) / Byte.SIZE), at, word);
+    }
+
+    boolean isSameAs(Label other) {
+        boolean same = other.length == length;
+        for (int i = 0; same && i < words(); i++) {
+            same = word(i) == other.word(i);
+        }
+        return same;
+    }
+
     boolean is(String text) {
         boolean same = text.length() == length;
         // From the end, where ids that are counted differ.

@@ -109,6 +109,10 @@ public record OrderState(String label, long price, long total, long filled, long
 
     /** No order has both, so they are stored as one. */
     public long valueOrStopPrice() {
-        return waits() ? conditions.trigger() : filledValue;
+        return valueOrStopPrice(filledValue, conditions);
+    }
+
+    static long valueOrStopPrice(long filledValue, Conditions conditions) {
+        return conditions.waits() ? conditions.trigger() : filledValue;
     }
 }

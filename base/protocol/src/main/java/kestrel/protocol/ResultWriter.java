@@ -49,6 +49,8 @@ public final class ResultWriter {
     /** Has the texts of the request that a reader of the entry is at, as long as {@link #isNamed}. */
     private final Request names = new Request();
 
+    private final Label stateLabel = new Label();
+
     private boolean isNamed;
     private boolean refersToNames;
 
@@ -165,27 +167,34 @@ public final class ResultWriter {
 
     /** Goes before an event of the request's order, if that is tracked. */
     public void orderState(OrderState state) {
-        startState(OrderState.OF_REQUESTER, state);
-        boolean mayRefer = isNamed && !state.label().isEmpty();
-        boolean isOwn = mayRefer && names.label().is(state.label());
-        if (isOwn || (mayRefer && names.targetName().is(state.label()))) {
-            out.u8(isOwn ? OrderStates.OWN_LABEL : OrderStates.TARGETS_NAME);
-            OrderState.writeNumbers(state.price(), state.total(), state.filled(), state.valueOrStopPrice(), out);
+        stateLabel.set(state.label());
+        orderState(stateLabel, state.price(), state.total(), state.filled(), state.filledValue(), state.conditions());
+    }
+
+    /** The same, from the parts of an {@link OrderState}. */
+    public void orderState(Label label, long price, long total, long filled, long filledValue, Conditions conditions) {
+        startState(OrderState.OF_REQUESTER, conditions);
+        boolean mayRefer = isNamed && !label.isEmpty();
+        if (mayRefer && names.label().isSameAs(label)) {
+            out.u8(OrderStates.OWN_LABEL);
+        } else if (mayRefer && names.targetName().isSameAs(label)) {
+            out.u8(OrderStates.TARGETS_NAME);
         } else {
-            state.write(out);
+            label.write(out);
         }
+        OrderState.writeNumbers(price, total, filled, OrderState.valueOrStopPrice(filledValue, conditions), out);
     }
 
     /** Goes before a trade with a tracked maker, and before that maker's {@code done}. */
     public void makerState(OrderState state) {
-        startState(OrderState.OF_MAKER, state);
+        startState(OrderState.OF_MAKER, state.conditions());
         state.write(out);
     }
 
-    private void startState(int firstByte, OrderState state) {
+    private void startState(int firstByte, Conditions conditions) {
         out.u8(firstByte);
-        if (state.conditions().needOwnRecord()) {
-            state.conditions().write(out.u8(OrderStates.WITH_CONDITIONS));
+        if (conditions.needOwnRecord()) {
+            conditions.write(out.u8(OrderStates.WITH_CONDITIONS));
         }
     }
 

@@ -77,14 +77,16 @@ public final class OrderNotes {
         return notes.get(note, EXPIRES_AT);
     }
 
-    /** Without a note, the order has no label and no value. */
-    public OrderState describe(int note, long price, long total, long filled) {
-        return new OrderState(label(note), price, total, filled, notes.get(note, FILLED_VALUE));
-    }
-
     /** As {@link Label#word}. */
     public long labelWord(int note, int index) {
         return notes.get(note, LABEL + index);
+    }
+
+    public void readLabel(int note, Label into) {
+        into.clear();
+        for (int word = 0; word < Label.MAX_WORDS && labelWord(note, word) != 0; word++) {
+            into.addWord(labelWord(note, word));
+        }
     }
 
     public String label(int note) {

@@ -23,6 +23,7 @@ final class Extras {
     final WaitingStops waiting;
 
     private final OrderNotes notes;
+    private final TargetState described = new TargetState();
     private final PartFills plainFills;
     private final Rules rules;
 
@@ -117,14 +118,26 @@ final class Extras {
     }
 
     OrderState describe(long account, long clientOrderId, int traits, long price, long total, long open) {
+        describe(account, clientOrderId, traits, price, total, open, described);
+        return new OrderState(
+                described.label.toString(),
+                price,
+                total,
+                described.filled,
+                described.filledValue,
+                described.conditions);
+    }
+
+    void describe(long account, long clientOrderId, int traits, long price, long total, long open, TargetState into) {
         int note = notes.find(account, clientOrderId);
-        long filled = total - open;
-        if (Traits.has(traits, Traits.OCO)) {
-            return notes.describe(note, price, total, filled).with(waiting.conditions(account, clientOrderId));
-        }
-        return note != NONE
-                ? notes.describe(note, price, total, filled)
-                : new OrderState("", price, total, filled, plainFills.value(account, clientOrderId, filled));
+        boolean isOco = Traits.has(traits, Traits.OCO);
+        notes.readLabel(note, into.label);
+        into.price = price;
+        into.total = total;
+        into.filled = total - open;
+        into.filledValue =
+                note != NONE || isOco ? notes.filledValue(note) : plainFills.value(account, clientOrderId, into.filled);
+        into.conditions = isOco ? waiting.conditions(account, clientOrderId) : Conditions.NONE;
     }
 
     /** Gives an applied replace's label to its order, if that is tracked and still open. */

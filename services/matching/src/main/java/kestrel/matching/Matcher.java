@@ -138,9 +138,7 @@ final class Matcher {
             }
             case MASS_CANCEL -> throw Invariant.broken("a shard gets a mass cancel as removals");
         }
-        if (targetState.latest != null) {
-            targetState.latest = null;
-        }
+        targetState.isRepeated = false;
         if (cutShort) {
             withheld = results.withdrawRequest();
         } else {
@@ -175,7 +173,7 @@ final class Matcher {
         } else {
             resumeOrder(request);
         }
-        targetState.latest = null;
+        targetState.isRepeated = false;
         withheld = withheld && cutShort && results.withdrawRequest();
         if (!cutShort) {
             reportAftermath(pairs.get(request.pair));
@@ -255,8 +253,9 @@ final class Matcher {
             return Outcome.TOO_LATE;
         }
         if (targetState.wanted || order.has(Traits.TRACKED)) {
-            targetState.latest = order.describe();
-            results.orderState(targetState.latest);
+            order.describe(targetState);
+            targetState.isRepeated = true;
+            targetState.report(results);
         } else if (order.hasTraded()) {
             results.orderState(order.describe());
         }
@@ -275,7 +274,8 @@ final class Matcher {
         taker.takeOver(pair, request, order);
         long openLots = taker.openLots();
         if (targetState.wanted || order.has(Traits.TRACKED)) {
-            targetState.latest = order.describe();
+            order.describe(targetState);
+            targetState.isRepeated = true;
         }
         Conditions before = order.conditions();
         if (!before.isOco() ? !request.conditions().isNone() : changesType(request, before)) {
@@ -337,8 +337,8 @@ final class Matcher {
         if (cutShort) {
             return;
         }
-        if (targetState.latest != null) {
-            results.orderState(targetState.latest);
+        if (targetState.isRepeated) {
+            targetState.report(results);
         }
         results.done(Subject.REQUEST, request.side, outcome, outcome == Outcome.APPLIED ? 0 : request.locked);
     }

@@ -147,6 +147,10 @@ final class RestingOrder {
         return extras.endsAtOverflow() && !isLevel();
     }
 
+    void describe(TargetState into) {
+        extras.describe(account, key, traits, price, total, open, into);
+    }
+
     OrderState describe() {
         return extras.describe(account, key, traits, price, total, open);
     }

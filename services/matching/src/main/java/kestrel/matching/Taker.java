@@ -518,15 +518,16 @@ final class Taker {
     private void reportState(Request request, boolean evenIfPlain) {
         boolean tracked = targetState.wanted || Traits.has(traits, Traits.TRACKED);
         if (tracked || evenIfPlain) {
-            OrderState state = extras.describe(
+            extras.describe(
                     request.account,
                     request.order(),
                     traits,
                     request.price,
                     request.quantity,
-                    request.quantity - filledLots(request));
-            results.orderState(state);
-            targetState.latest = tracked ? state : null;
+                    request.quantity - filledLots(request),
+                    targetState);
+            targetState.report(results);
+            targetState.isRepeated = tracked;
         }
     }
 

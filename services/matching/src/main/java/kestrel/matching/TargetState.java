@@ -1,14 +1,29 @@
 package kestrel.matching;
 
-import kestrel.protocol.OrderState;
-import org.jspecify.annotations.Nullable;
+import kestrel.protocol.Conditions;
+import kestrel.protocol.Label;
+import kestrel.protocol.ResultWriter;
 
-/** What the {@code done} of the cancel or replace at hand will say of its target. */
+/**
+ * The state of the order that the request at hand places or acts on, as its events give it. Each request of a text API has one, so it is
+ * reused: as objects they would have the collector stop the shard several times a second.
+ */
 final class TargetState {
     /** Whether the request is tracked, and so gets its target's state even if that is a plain order. */
     boolean wanted;
 
-    /** Null unless the request or its target is tracked. */
-    @Nullable
-    OrderState latest;
+    /** Whether the {@code done} of a cancel or replace repeats it, as it does if the request or its target is tracked. */
+    boolean isRepeated;
+
+    // As in an OrderState.
+    final Label label = new Label();
+    long price;
+    long total;
+    long filled;
+    long filledValue;
+    Conditions conditions = Conditions.NONE;
+
+    void report(ResultWriter results) {
+        results.orderState(label, price, total, filled, filledValue, conditions);
+    }
 }

@@ -49,6 +49,10 @@ public final class Archive {
         return new Archive(folder, processName, true);
     }
 
+    Folder folder() {
+        return folder;
+    }
+
     /** The same, for another log in the same place. */
     public Archive beside(String service) {
         return ofTail(new Folder(folder.disk(), service, folder.clusterId(), folder.historyTag()), processName);

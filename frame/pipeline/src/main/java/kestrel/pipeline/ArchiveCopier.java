@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.function.Supplier;
 import kestrel.log.Archive;
+import kestrel.log.ArchiveTurns;
 import kestrel.log.Block;
 import kestrel.log.Cursor;
 import kestrel.log.Log;
@@ -29,7 +30,15 @@ final class ArchiveCopier {
     /** A sealed segment is copied and synced in pieces of this size, and a log's sync can wait behind one. */
     static final int PIECE_BYTES = 64 * 1024;
 
+    /** A shorter stretch costs so little that each copy of the log does all the work itself. See {@link ArchiveTurns}. */
+    private static final long LEAST_SHARED_BYTES = 1 << 20;
+
+    private static final long TURN_NANOS = 200_000_000;
+
     sealed interface Result {
+        /** Another copy of the log is writing the stretch. */
+        record Postponed() implements Result {}
+
         record Stored(long from, Cursor reached) implements Result {}
 
         record Unreadable(long position) implements Result {}
@@ -51,11 +60,15 @@ final class ArchiveCopier {
     private final ArchiveLandmarks landmarks;
     private final Supplier<@Nullable ArchivePolicy> policies;
     private final Block scratch;
+    private final ArchiveTurns turns;
     /** Those who wait for the next try. */
     private final List<Runnable> auditors = new ArrayList<>();
 
     /** How far the log has been read back from the archive, or null if that is to be done again from the log's start. */
     private @Nullable Cursor archived;
+
+    /** Where the stretch starts that ends there. */
+    private long archivedFrom;
 
     private @Nullable Result failure;
     private int doubts;
@@ -90,6 +103,7 @@ final class ArchiveCopier {
         this.scrubber = scrubber;
         this.landmarks = landmarks;
         this.policies = policies;
+        turns = new ArchiveTurns(archive);
         kind = ArchiveKind.of(store.service());
         isLedger = kind == ArchiveKind.LEDGER;
         scratch = new Block(isLedger ? PIECE_BYTES : ArchiveReader.READ_BYTES);
@@ -137,7 +151,9 @@ final class ArchiveCopier {
             mayHurryAt = Long.MAX_VALUE;
             doubtIfNewlyClaimed();
             // A ledger that is still being filled in could be sent entries that it is about to replace.
-            copyNext(log, !isLedger || store.hasWholeLog() ? plan(log, copiedUpTo(nowNanos, log)) : null);
+            copyNext(
+                    log,
+                    !isLedger || store.hasWholeLog() ? plan(log, copiedUpTo(nowNanos, log), auditors.isEmpty()) : null);
         }
         return busy ? Agent.IDLE : dueAt;
     }
@@ -171,7 +187,7 @@ final class ArchiveCopier {
             // Members that share an archive take turns by chance, and each finds most of its work done.
             long paceNanos = kind.paceNanos(archive);
             long pauseNanos = !(result instanceof Result.Stored)
-                    ? RETRY_NANOS
+                    ? result instanceof Result.Postponed ? TURN_NANOS : RETRY_NANOS
                     : isBehind ? 0 : paceNanos / 2 + host.platform().random().nextLong(paceNanos / 2);
             dueAt = auditors.isEmpty() ? host.platform().nanos() + pauseNanos : 0;
             if (result instanceof Result.Stored) {
@@ -185,7 +201,7 @@ final class ArchiveCopier {
     }
 
     /** The blocking work of copying up to the end of one segment, or null if there is none. */
-    private @Nullable Supplier<Result> plan(Log log, long settled) {
+    private @Nullable Supplier<Result> plan(Log log, long settled, boolean mayShare) {
         ArchivePolicy policy = policies.get();
         long position = Math.max(handedOver(log), policy == null ? Long.MAX_VALUE : policy.sentFrom());
         Segments segments = log.segments();
@@ -200,6 +216,11 @@ final class ArchiveCopier {
         long nowNanos = host.platform().nanos();
         boolean visits = isSealed || failure != null || known == null || nowNanos >= visitAt;
         visitAt = visits ? nowNanos + (kind == ArchiveKind.SHARD ? SHARD_VISIT_NANOS : VISIT_NANOS) : visitAt;
+        archivedFrom = known == null ? segment : archivedFrom;
+        long readBackFrom = archivedFrom;
+        boolean isLong = archive.changesFiles() && end - position >= LEAST_SHARED_BYTES;
+        // After a start, a doubt or a failure, a copy takes nobody's word.
+        boolean shares = mayShare && isLong && known != null && failure == null;
         boolean isReliedOn = isSealed || policy.hasBackup();
         return () -> {
             try {
@@ -214,12 +235,20 @@ final class ArchiveCopier {
                     return new Result.Full(size(archive.segments()));
                 }
                 Cursor from = known != null ? known : segments.startCursor(segment);
-                Cursor reached = from == null ? null : archive.extend(segments, from, end, scratch);
+                from = from != null && shares ? turns.skipReadBack(segments, from, end, scratch) : from;
+                boolean waits = from != null && shares && from.position() < end && turns.shouldWait(from);
+                if (waits && Objects.equals(from, known)) {
+                    return new Result.Postponed();
+                }
+                Cursor reached = from == null || waits ? from : archive.extend(segments, from, end, scratch);
                 boolean isThere = (claims && visits && reached != null)
-                        ? guard.mayAdd(segment) && guard.onStored(isSealed ? end : 0)
+                        ? guard.mayAdd(segment) && guard.onStored(isSealed && !waits ? end : 0)
                         : guard.mayWrite(segment);
                 if (!isThere) {
                     return new Result.Away();
+                }
+                if (reached != null && isLong && !reached.equals(from)) {
+                    turns.noteReadBack(readBackFrom, reached);
                 }
                 if (reached != null && nowNanos >= surveyAt) {
                     landmarks.survey(policy);
@@ -272,6 +301,9 @@ final class ArchiveCopier {
                 scrubber.onReadBack(from, reached.position());
                 host.platform().reached(RarePath.SEGMENT_ARCHIVED);
             }
+            case Result.Postponed() -> {
+                return;
+            }
             case Result.Unreadable(long position) -> {
                 // A log that is still being filled in would look like a failure of the archive.
                 if (!store.hasWholeLog()) {
@@ -307,7 +339,7 @@ final class ArchiveCopier {
     /** Returns null if all has been copied, and otherwise why not. */
     @Nullable
     Result copyAll(Log log, long committed, long deadlineNanos) {
-        for (Supplier<Result> task = plan(log, committed); task != null; task = plan(log, committed)) {
+        for (Supplier<Result> task = plan(log, committed, false); task != null; task = plan(log, committed, false)) {
             Result result =
                     host.platform().nanos() < deadlineNanos ? task.get() : new Result.Failed("it is far behind");
             take(result, true);

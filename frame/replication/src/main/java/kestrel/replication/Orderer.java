@@ -157,6 +157,11 @@ final class Orderer implements LogAuthor {
                 sources.get(source).useCopies(wiring.orderInput(source).copies());
             }
         }
+        for (Asker asker : askers.values()) {
+            if (asker.partition < sources.size()) {
+                sources.get(asker.partition).useCopies(List.of(asker.link.peer()));
+            }
+        }
         sources.forEach(Upstream::requireOneHistory);
         askers.values().forEach(this::sendReceipt);
         silences.tick(machine.sources(), machine.absences::isGuarded, log.lastStamp(), awakeNanos);

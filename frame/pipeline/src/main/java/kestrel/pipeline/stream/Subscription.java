@@ -127,6 +127,11 @@ final class Subscription {
         return spec.lane() == StreamSpec.TRADES;
     }
 
+    /** Unsafe: the order log takes batches that their partition may yet drop. */
+    private long visible() {
+        return spec.lane() == StreamSpec.WHOLE && spec.service().startsWith("funds") ? log.end() : source.visible();
+    }
+
     Source source() {
         return source;
     }
@@ -144,7 +149,7 @@ final class Subscription {
     boolean wantsReplay(long nowNanos) {
         return active
                 && !isHeld(nowNanos)
-                && source.visible() - position > REPLAY_BYTES
+                && visible() - position > REPLAY_BYTES
                 && !ended
                 && !reading
                 && sentBytes < grantedBytes
@@ -157,7 +162,7 @@ final class Subscription {
 
     void checkChain(Cursor cursor) {
         Block block =
-                !isOfReplacedLog() && cursor.position() <= source.visible() ? log.cached(cursor.position()) : null;
+                !isOfReplacedLog() && cursor.position() <= visible() ? log.cached(cursor.position()) : null;
         if (block != null && block.chainAt(cursor.position()) != cursor.chain()) {
             end(StreamEnd.DIVERGED);
         }
@@ -180,7 +185,7 @@ final class Subscription {
             return Agent.IDLE;
         }
         long deadline = Agent.IDLE;
-        long visible = source.visible();
+        long visible = visible();
         Encoder entries = scratch.entries().clear();
         if (active && position < visible && !reading && sentBytes < grantedBytes) {
             if (link.unsentBytes() > LINK_BACKLOG_BYTES) {
@@ -344,7 +349,7 @@ final class Subscription {
 
     private void send(Encoder entries) {
         toldFlags = flags();
-        toldTip = source.visible();
+        toldTip = visible();
         toldTipWatermark = source.watermark();
         progressUnsent = false;
         Encoder out = link.begin(MessageType.STREAM_DATA).varint(slot).varint(serial);

@@ -27,6 +27,7 @@ import org.jspecify.annotations.Nullable;
 /** Listens for the binary protocol, and does what concerns all its connections. */
 final class BinaryApi implements Agent {
     private static final long SWEEP_NANOS = 500_000_000;
+    private static final int CROWD_CONNECTIONS = 100;
     private static final int PINGS_PER_SECOND = 4000;
     /** A quiet client's cursor is about a pace old, and must stay well within the {@link Tail}. */
     private static final int MOST_PACE_MILLIS = 4000;
@@ -60,8 +61,10 @@ final class BinaryApi implements Agent {
     final Decoder in = new Decoder();
     final Encoder out = new Encoder();
 
-    /** Buffers for frames of reports. Only connections that the current entry concerns hold one. */
-    final ArrayDeque<Encoder> spareFrames = new ArrayDeque<>();
+    /** Only connections that the current entry concerns hold one. */
+    final ArrayDeque<BinaryConnection.ReportFrame> spareFrames = new ArrayDeque<>();
+
+    final DeferredAnswers deferredAnswers = new DeferredAnswers();
 
     /** Null until the gateway is live. */
     @Nullable
@@ -114,6 +117,10 @@ final class BinaryApi implements Agent {
         services = live;
         impairment = live.impairment();
         venue = live.venue();
+    }
+
+    boolean hasCrowd() {
+        return connections.size() >= CROWD_CONNECTIONS;
     }
 
     /** Spaces clients' pings so that they cost the same however many clients there are. */
@@ -207,7 +214,7 @@ final class BinaryApi implements Agent {
                 List.copyOf(holding).forEach(BinaryConnection::sendNotices);
             }
         }
-        return Math.min(sweep(nowNanos), tell(nowNanos));
+        return Math.min(deferredAnswers.step(nowNanos), Math.min(sweep(nowNanos), tell(nowNanos)));
     }
 
     private long sweep(long nowNanos) {

@@ -33,10 +33,12 @@ final class BinaryConnection implements Connection.Listener, Caller, ReportSink 
     private static final int UNTOLD = -1;
     private static final ReportCursor NO_CURSOR = new ReportCursor(0);
 
-    private record LoggedOn(Services services, Key key, Forwarder.Route route) {}
+    private record LoggedOn(Services services, Key key) {}
+
+    /** What one entry's reports are written with. Connections share them, so that they stay in the processor's cache. */
+    record ReportFrame(ReportWriter writer, Encoder bytes) {}
 
     private final BinaryApi api;
-    private final ReportWriter reports = new ReportWriter();
     private final NoticeQueue notices = new NoticeQueue();
     /** Frames of reports that wait for their key's turn. */
     private List<byte[]> held = List.of();
@@ -46,13 +48,21 @@ final class BinaryConnection implements Connection.Listener, Caller, ReportSink 
     private MemoryBudget.@Nullable Holder holder;
     private MemoryBudget.@Nullable Meter meter;
     private @Nullable LoggedOn loggedOn;
+    private Forwarder.@Nullable Route route;
     private @Nullable Subscription subscription;
-    private @Nullable Encoder frame;
+    private @Nullable ReportFrame frame;
+    /** Its slot in {@link DeferredAnswers}. */
+    private int deferredAnswer = DeferredAnswers.NONE;
+    /** What the meter was last told, and the part of that which is not unsent frames. */
+    private long countedBytes;
+
+    private long keptBytes;
     /** A sync that is over but for notices that wait. */
     private GatewayMessage.@Nullable Synced synced;
 
     private boolean turningAway;
     private boolean isInUse;
+    private boolean followsAccounts;
 
     private int copyCost = 1;
     private int toldImpairment;
@@ -92,13 +102,13 @@ final class BinaryConnection implements Connection.Listener, Caller, ReportSink 
         Decoder in = api.in.wrap(bytes, offset, length);
         try {
             int type = in.u8();
-            if (loggedOn == null) {
+            if (loggedOn == null || route == null) {
                 logOn(type == Frames.FUNDS ? null : ClientMessage.read(type, in));
             } else if (type != Frames.FUNDS) {
                 onMessage(loggedOn, ClientMessage.read(type, in));
             } else {
                 use();
-                if (!loggedOn.route.forward(in.count(), in)) {
+                if (!route.forward(in.count(), in)) {
                     close(Closure.NOT_READY, "the link to funds is full");
                 }
             }
@@ -117,7 +127,15 @@ final class BinaryConnection implements Connection.Listener, Caller, ReportSink 
 
     @Override
     public void onFunds(int partition, Decoder message) {
-        send(Frames.startFunds(partition, api.out).raw(message));
+        int headerBytes = Frames.startFunds(partition, api.out).size();
+        api.out.raw(message);
+        if (mayDeferAnswer()) {
+            deferredAnswer = api.deferredAnswers.tryDefer(this, api.out, headerBytes);
+            if (deferredAnswer != DeferredAnswers.NONE) {
+                return;
+            }
+        }
+        send(api.out);
         sendNews();
     }
 
@@ -137,15 +155,14 @@ final class BinaryConnection implements Connection.Listener, Caller, ReportSink 
 
     @Override
     public ReportWriter startEntry(int shard, long positionAfter, int chainAfter, long stamp) {
-        frame = api.spareFrames.isEmpty() ? new Encoder() : api.spareFrames.pop();
-        reports.start(shard, positionAfter, chainAfter, stamp, frame);
-        return reports;
+        frame = api.spareFrames.isEmpty() ? new ReportFrame(new ReportWriter(), new Encoder()) : api.spareFrames.pop();
+        frame.writer.start(shard, positionAfter, chainAfter, stamp, frame.bytes);
+        return frame.writer;
     }
 
     @Override
     public void endEntry() {
-        requireListed(reports.highestPair());
-        send(Objects.requireNonNull(frame));
+        send(finishEntry());
         sendNews();
         dropEntry();
     }
@@ -153,8 +170,7 @@ final class BinaryConnection implements Connection.Listener, Caller, ReportSink 
     @Override
     public void holdEntry() {
         sendOwedListing();
-        requireListed(reports.highestPair());
-        byte[] bytes = Objects.requireNonNull(frame).toArray();
+        byte[] bytes = finishEntry().toArray();
         dropEntry();
         if (admit(bytes.length)) {
             held = held.isEmpty() ? new ArrayList<>() : held;
@@ -165,6 +181,10 @@ final class BinaryConnection implements Connection.Listener, Caller, ReportSink 
 
     @Override
     public void sendHeld() {
+        sendDeferredAnswer();
+        if (heldBytes == 0) {
+            return;
+        }
         for (int i = 0; i < held.size() && connection != null; i++) {
             connection.send(held.get(i), 0, held.get(i).length);
         }
@@ -174,9 +194,9 @@ final class BinaryConnection implements Connection.Listener, Caller, ReportSink 
 
     @Override
     public void dropEntry() {
-        Encoder full = Objects.requireNonNull(frame);
+        ReportFrame full = Objects.requireNonNull(frame);
         frame = null;
-        if (full.size() <= MAX_SPARE_FRAME_BYTES) {
+        if (full.bytes.size() <= MAX_SPARE_FRAME_BYTES) {
             api.spareFrames.push(full);
         }
     }
@@ -227,7 +247,6 @@ final class BinaryConnection implements Connection.Listener, Caller, ReportSink 
         } else if (connection != null) {
             api.holding.add(this);
             sendNotices();
-            count(unsentBytes());
         }
     }
 
@@ -242,6 +261,28 @@ final class BinaryConnection implements Connection.Listener, Caller, ReportSink 
         sendStatus();
         synced = new GatewayMessage.Synced(id);
         sendSynced();
+    }
+
+    /** Only where a report is likely to follow, and nothing older waits that the answer would overtake. */
+    private boolean mayDeferAnswer() {
+        return api.hasCrowd()
+                && deferredAnswer == DeferredAnswers.NONE
+                && heldBytes == 0
+                && !owesListing
+                && followsAccounts;
+    }
+
+    void sendDeferredAnswer() {
+        if (deferredAnswer != DeferredAnswers.NONE) {
+            api.deferredAnswers.send(deferredAnswer, connection);
+            deferredAnswer = DeferredAnswers.NONE;
+        }
+    }
+
+    private Encoder finishEntry() {
+        ReportFrame written = Objects.requireNonNull(frame);
+        requireListed(written.writer.highestPair());
+        return written.bytes;
     }
 
     /** The shards are read apart from the venue. The client resumes, on a gateway that can tell it of the pair first. */
@@ -262,6 +303,7 @@ final class BinaryConnection implements Connection.Listener, Caller, ReportSink 
             api.holding.remove(this);
             sendSynced();
         }
+        countKept();
     }
 
     private void sendSynced() {
@@ -403,7 +445,8 @@ final class BinaryConnection implements Connection.Listener, Caller, ReportSink 
             close(Closure.TOO_MANY_CONNECTIONS, "the key has its share of the gateway's connections");
         } else if (connection != null) {
             connection.limitFrames(Frames.MAX_CLIENT_BYTES);
-            loggedOn = new LoggedOn(services, key, services.forwarder.open(key, this));
+            loggedOn = new LoggedOn(services, key);
+            route = services.forwarder.open(key, this);
             welcome(services.venue(), logon.knownVenue());
         }
     }
@@ -448,6 +491,8 @@ final class BinaryConnection implements Connection.Listener, Caller, ReportSink 
             return;
         }
         followed = accounts;
+        followsAccounts = !accounts.isEmpty();
+        countKept();
         subscription = user.services.reports.subscribe(user.key, accounts, cursor, withNotices, this);
         if (connection == null) {
             user.services.reports.close(subscription);
@@ -485,16 +530,24 @@ final class BinaryConnection implements Connection.Listener, Caller, ReportSink 
         return connection == null ? 0 : connection.unsentBytes() + heldBytes;
     }
 
+    private void countKept() {
+        keptBytes = notices.heldBytes() + (long) SLICE_BYTES * followed.slices().size();
+        count(unsentBytes());
+    }
+
     /** Returns false if the budget has evicted this connection. Buffers are about twice what they hold. */
     private boolean count(long unsentBytes) {
-        return meter == null
-                || meter.set(2 * unsentBytes
-                        + notices.heldBytes()
-                        + (long) SLICE_BYTES * followed.slices().size());
+        long beforeBytes = countedBytes;
+        countedBytes = 2 * unsentBytes + keptBytes;
+        // In a crowd the meter is a miss of the cache, and it counts nothing of so little.
+        return Math.max(beforeBytes, countedBytes) <= MemoryBudget.UNMETERED_BYTES
+                || meter == null
+                || meter.set(countedBytes);
     }
 
     private void close(Closure closure, String detail) {
         if (connection != null) {
+            sendDeferredAnswer();
             new GatewayMessage.Closing(closure, detail).write(api.out.clear());
             connection.send(api.out.array(), 0, api.out.size());
             connection.close();
@@ -517,8 +570,8 @@ final class BinaryConnection implements Connection.Listener, Caller, ReportSink 
             holder.close();
         }
 
-        if (loggedOn != null) {
-            loggedOn.route.close();
+        if (loggedOn != null && route != null) {
+            route.close();
             if (subscription != null) {
                 loggedOn.services.reports.close(subscription);
             }

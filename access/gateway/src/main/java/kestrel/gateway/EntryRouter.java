@@ -47,7 +47,8 @@ final class EntryRouter implements Router {
     @Override
     public List<Subscription> route(Feed feed, Decoder entry) {
         served.clear();
-
+        // Only an event with a crowd of followers sets any of them aside.
+        long crowdedBefore = crowdedEvents;
         if (result.wrap(entry).isContinued()) {
             index.find(result.request.account, feed, requesters);
             for (int i = 0, count = afforded(requesters, feed); i < count; i++) {
@@ -66,7 +67,7 @@ final class EntryRouter implements Router {
         for (int i = 0; i < served.size(); i++) {
             Subscription each = served.get(i);
             each.inEntry = null;
-            if (each.setAsideIn.get(feed.shard)) {
+            if (crowdedEvents != crowdedBefore && each.setAsideIn.get(feed.shard)) {
                 each.sink.dropEntry();
             } else if (each.hasSurplus && !(each.fanOut.holding.isEmpty() && each.fanOut.affordsSending(nowNanos))) {
                 each.fanOut.holding.add(each);

@@ -1,7 +1,6 @@
 package kestrel.gateway;
 
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -41,14 +40,15 @@ final class Forwarder implements Backend.Listener {
         private final Key key;
         private final String keyId;
         private final long keyTag;
-        /** The partitions at which it may have reads waiting. */
-        private final BitSet called = new BitSet(0);
+        // These are sets of partitions, with a bit for each.
+        /** Those at which it may have reads waiting. */
+        private long called;
 
-        /** The partitions whose holds of its key apply to it: those that it has sent requests, or anything during a hold. Until then, all. */
-        private final BitSet burdened = new BitSet(0);
+        /** Those whose holds of its key apply to it: those that it has sent requests, or anything during a hold. Until then, all. */
+        private long burdened;
 
-        /** The partitions whose links have no room for it. */
-        private final BitSet pausedBy = new BitSet(0);
+        /** Those whose links have no room for it. */
+        private long pausedBy;
 
         private byte[] envelope = {};
         private long envelopeVersion = -1;
@@ -81,10 +81,10 @@ final class Forwarder implements Backend.Listener {
             // Every client attaches to every partition, and must not wait for one that it has no other use for.
             boolean burdens = partitions == 1 || !Call.Attach.isNext(message);
             if (requests > 0 || (burdens && holds.containsKey(holdOf(keyTag, partition)))) {
-                burdened.set(partition);
+                burdened |= 1L << partition;
             }
             if (requests == 0) {
-                called.set(partition);
+                called |= 1L << partition;
                 hasTimers |= AccountCall.Timer.isNext(message);
             }
             Venue venue = backend.venue();
@@ -98,9 +98,9 @@ final class Forwarder implements Backend.Listener {
             if (unsent > pauseBytes && partitions > 1 && !backend.reachesFunds(partition)) {
                 // A pause would last until the link timed out, and stop the caller's other accounts too.
                 backend.hangUpOnLeader(partition);
-            } else if (unsent > pauseBytes && burdens && !pausedBy.get(partition)) {
-                pausedBy.set(partition);
-                full.set(partition);
+            } else if (unsent > pauseBytes && burdens && !has(pausedBy, partition)) {
+                pausedBy |= 1L << partition;
+                full |= 1L << partition;
                 paused.add(this);
                 applyPressure();
             }
@@ -114,7 +114,7 @@ final class Forwarder implements Backend.Listener {
             boolean held = false;
             for (int partition = 0; partition < partitions && !held; partition++) {
                 held = holds.containsKey(holdOf(id, partition))
-                        || ((burdened.isEmpty() || burdened.get(partition))
+                        || ((burdened == 0 || has(burdened, partition))
                                 && holds.containsKey(holdOf(keyTag, partition)));
             }
             if (isHeld != held) {
@@ -132,17 +132,17 @@ final class Forwarder implements Backend.Listener {
         }
 
         private void applyPressure() {
-            boolean waits = isHeld || !pausedBy.isEmpty();
+            boolean waits = isHeld || pausedBy != 0;
             var _ = (hasTimers && waits) ? unread.add(this) : unread.remove(this);
             caller.onBackPressure(waits);
         }
 
         private void tellCalled(Call call) {
-            called.stream().forEach(partition -> {
+            for (long left = called; left != 0; left &= left - 1) {
                 Encoder message = new Encoder(0).raw(envelope, 0, envelope.length);
                 call.write(message);
-                backend.send(partition, message);
-            });
+                backend.send(Long.numberOfTrailingZeros(left), message);
+            }
         }
 
         void close() {
@@ -151,7 +151,7 @@ final class Forwarder implements Backend.Listener {
             routesByKey.computeIfPresent(
                     keyTag, (_, others) -> others.remove(this) && others.isEmpty() ? null : others);
             tellCalled(new Call.Hangup());
-            called.clear();
+            called = 0;
             paused.remove(this);
             unread.remove(this);
         }
@@ -172,7 +172,7 @@ final class Forwarder implements Backend.Listener {
     private final Set<Route> heldRoutes = new LinkedHashSet<>();
     private final Set<Route> paused = new LinkedHashSet<>();
     /** The partitions that any of those may wait for. */
-    private final BitSet full = new BitSet();
+    private long full;
     /** Those with timers that are paused or held. */
     private final Set<Route> unread = new LinkedHashSet<>();
     /** Until when each key or connection that a partition has asked to hold is not read, by {@link #holdOf}. */
@@ -263,20 +263,26 @@ final class Forwarder implements Backend.Listener {
         if (paused.isEmpty()) {
             return false;
         }
-        int before = full.cardinality();
-        for (int partition = full.nextSetBit(0); partition >= 0; partition = full.nextSetBit(partition + 1)) {
-            full.set(partition, backend.unsentBytes(partition) > pauseBytes / 2);
+        long before = full;
+        for (long left = full; left != 0; left &= left - 1) {
+            if (backend.unsentBytes(Long.numberOfTrailingZeros(left)) <= pauseBytes / 2) {
+                full &= ~Long.lowestOneBit(left);
+            }
         }
-        if (full.cardinality() == before) {
+        if (full == before) {
             return true;
         }
         for (Route route :
-                paused.stream().filter(each -> !each.pausedBy.intersects(full)).toList()) {
+                paused.stream().filter(each -> (each.pausedBy & full) == 0).toList()) {
             paused.remove(route);
-            route.pausedBy.clear();
+            route.pausedBy = 0;
             route.applyPressure();
         }
         return !paused.isEmpty();
+    }
+
+    private static boolean has(long partitionSet, int partition) {
+        return (partitionSet >>> partition & 1) != 0;
     }
 
     /** A key's tag is a hash and a connection's number is small, so the top byte is free to tell the partitions apart. */

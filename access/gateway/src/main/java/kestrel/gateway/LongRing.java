@@ -34,6 +34,10 @@ final class LongRing {
         return pages[(int) (index >> pageShift) & (pages.length - 1)][(int) index & pageMask];
     }
 
+    void set(long index, long value) {
+        pages[(int) (index >> pageShift) & (pages.length - 1)][(int) index & pageMask] = value;
+    }
+
     void add(long value) {
         if ((end & pageMask) == 0) {
             addPage();

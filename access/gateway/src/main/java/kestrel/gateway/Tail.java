@@ -14,7 +14,8 @@ import org.jspecify.annotations.Nullable;
  * depends on what that client has missed, and not on everybody's traffic.
  *
  * <p>All logs share one ring of longs. An entry is named by its index there, and is followed by a <em>mention</em> of each account that
- * it concerns. The mentions of a bucket of accounts form a chain, from the newest back.
+ * it concerns. The mentions of a bucket of accounts form a chain, from the newest back. A mention holds its bucket in place of its link
+ * until a group of them is linked: each link reads a random place of a large table, and in a group those misses of the cache overlap.
  *
  * <pre>
  * entry:   log, payload's length | checksums before, after | position before | stamp before | position after | stamp | payload...
@@ -36,7 +37,8 @@ final class Tail {
     private static final long CHECK_MASK = (1 << CHECK_BITS) - 1;
     private static final int ENTRY_BITS = 24;
     private static final long ENTRY_MASK = (1 << ENTRY_BITS) - 1;
-    private static final long FARTHEST = (1L << (Long.SIZE - ENTRY_BITS - CHECK_BITS)) - 1;
+    private static final int LINK_SHIFT = ENTRY_BITS + CHECK_BITS;
+    private static final long FARTHEST = (1L << (Long.SIZE - LINK_SHIFT)) - 1;
 
     /** A longer entry is not kept. Its mentions stay within reach of it, since none stands for less than a byte of it. */
     private static final int MOST_ENTRY_BYTES = 8 << 20;
@@ -46,6 +48,7 @@ final class Tail {
     private static final int DIRECTORY_PAGE_LONGS = 512;
     private static final int BYTES_PER_BUCKET = 512;
     private static final int MOST_BUCKETS = 1 << 19;
+    private static final int MOST_UNLINKED = 1024;
     private static final long TRIM_NANOS = 100_000_000;
 
     private record Mark(long nanos, long end) {}
@@ -58,6 +61,8 @@ final class Tail {
     /** Each bucket's newest mention. One more is for what concerns every account. */
     private final long[] heads;
 
+    private final long[] unlinked = new long[MOST_UNLINKED];
+    private int unlinkedCount;
     private final int bucketBits;
     private final ArrayDeque<Mark> marks = new ArrayDeque<>();
     private final Decoder payload = new Decoder();
@@ -163,6 +168,7 @@ final class Tail {
      * @return the buckets and mentions that it visited. If that is above {@code limit}, it has given up
      */
     long findEntries(Accounts accounts, long oldest, long limit, LongConsumer found) {
+        link();
         long work = walk(heads.length - 1, 0, oldest, limit, found);
         for (Accounts.Slice slice : accounts.slices()) {
             long offset = Math.floorMod(slice.residue() - slice.first(), slice.modulus());
@@ -186,10 +192,26 @@ final class Tail {
     private void mention(int bucket, long check) {
         if (newestEntry != NONE) {
             long index = ring.end();
-            long link = Math.min(index - heads[bucket], FARTHEST);
-            heads[bucket] = index;
-            ring.add((link << ENTRY_BITS | (index - newestEntry)) << CHECK_BITS | check);
+            ring.add(((long) bucket << ENTRY_BITS | (index - newestEntry)) << CHECK_BITS | check);
+            unlinked[unlinkedCount++] = index;
+            if (unlinkedCount == MOST_UNLINKED) {
+                link();
+            }
         }
+    }
+
+    private void link() {
+        for (int i = 0; i < unlinkedCount; i++) {
+            long index = unlinked[i];
+            if (index >= ring.first()) {
+                long mention = ring.get(index);
+                int bucket = (int) (mention >>> LINK_SHIFT);
+                long link = Math.min(index - heads[bucket], FARTHEST);
+                heads[bucket] = index;
+                ring.set(index, link << LINK_SHIFT | (mention & ((1L << LINK_SHIFT) - 1)));
+            }
+        }
+        unlinkedCount = 0;
     }
 
     private long walk(int bucket, long check, long oldest, long limit, LongConsumer found) {
@@ -199,7 +221,7 @@ final class Tail {
             if ((mention & CHECK_MASK) == check) {
                 found.accept(index - (mention >>> CHECK_BITS & ENTRY_MASK));
             }
-            index -= mention >>> (ENTRY_BITS + CHECK_BITS);
+            index -= mention >>> LINK_SHIFT;
         }
         return steps;
     }

@@ -24,7 +24,7 @@ public final class MemoryBudget {
     private static final long HANDSHAKE_BYTES = 64 << 10;
 
     /** Part of a connection's own cost, so that ordinary traffic never takes the lock. */
-    private static final long UNMETERED_BYTES = 6 << 10;
+    public static final long UNMETERED_BYTES = 6 << 10;
 
     /** A connection or a session. It starts as a stranger. */
     public final class Holder {

@@ -18,9 +18,43 @@ final class LoopChannel {
     interface Addressee {
         /** On the receiving loop. The bytes are valid only during the call. */
         void take(byte[] bytes, int offset, int length);
+    }
 
-        /** On the sending loop, some turns after a frame of this length was taken. */
-        default void onTaken(int length) {}
+    /**
+     * Counts one connection's bytes that the other loop has yet to take, by the parcels that they left in, so that a parcel's return
+     * visits no connection. While parcels queue up it counts some that were taken lately.
+     */
+    abstract static class Sender {
+        private final LoopChannel channel;
+        // So many bytes are in parcels up to such a number.
+        private long olderBytes;
+        private long olderParcel;
+        private long newerBytes;
+        private long newerParcel;
+
+        Sender(LoopChannel channel) {
+            this.channel = channel;
+        }
+
+        final void sendTo(Addressee addressee, byte[] bytes, int offset, int length) {
+            if (bytesOnTheWay() == 0 || olderParcel == channel.dispatchedParcels) {
+                olderBytes += length;
+                olderParcel = channel.dispatchedParcels;
+            } else {
+                newerBytes += length;
+                newerParcel = channel.dispatchedParcels;
+            }
+            channel.frame(addressee, bytes, offset, length);
+        }
+
+        final long bytesOnTheWay() {
+            while (olderBytes > 0 && olderParcel < channel.returnedParcels) {
+                olderBytes = newerBytes;
+                olderParcel = newerParcel;
+                newerBytes = 0;
+            }
+            return olderBytes + newerBytes;
+        }
     }
 
     private final class Parcel implements Runnable {
@@ -45,6 +79,8 @@ final class LoopChannel {
     private final Queue<Parcel> returned = new ConcurrentLinkedQueue<>();
     private final List<Parcel> spares = new ArrayList<>();
     private Parcel filling = new Parcel();
+    private long dispatchedParcels;
+    private long returnedParcels;
     private long bytesOnTheWay;
     private long spareBytes;
 
@@ -76,6 +112,7 @@ final class LoopChannel {
         if (!filling.addressees.isEmpty()) {
             bytesOnTheWay += filling.bytes.writerIndex() + filling.lengths.writerIndex();
             to.post(filling);
+            dispatchedParcels++;
             filling = spares.isEmpty() ? new Parcel() : spares.removeLast();
             spareBytes -= filling.keptBytes;
         }
@@ -83,9 +120,7 @@ final class LoopChannel {
     }
 
     private void reclaim(Parcel parcel) {
-        for (int i = 0; i < parcel.addressees.size(); i++) {
-            parcel.addressees.get(i).onTaken(parcel.lengths.getIntLE(i * Integer.BYTES));
-        }
+        returnedParcels++;
         bytesOnTheWay -= parcel.bytes.writerIndex() + parcel.lengths.writerIndex();
         if (parcel.bytes.capacity() <= MAX_KEPT_BYTES
                 && spares.size() < MAX_SPARES

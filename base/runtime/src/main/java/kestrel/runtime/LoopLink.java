@@ -69,17 +69,18 @@ final class LoopLink {
     }
 
     /** As an addressee it takes what its peer has sent. */
-    private static final class End implements Connection, LoopChannel.Addressee {
+    private static final class End extends LoopChannel.Sender implements Connection, LoopChannel.Addressee {
         private final Side side;
         private End peer = this;
         private @Nullable Listener listener;
         private boolean isOpen;
         private boolean isClosed;
-        private long unsentBytes;
+        private long heldBytes;
         /** Frames that wait while the peer does not read. Null while it does. */
         private @Nullable List<byte[]> held;
 
         End(Side side) {
+            super(side.channel);
             this.side = side;
         }
 
@@ -104,10 +105,10 @@ final class LoopLink {
             if (!isOpen) {
                 return;
             }
-            unsentBytes += length;
             if (held == null) {
-                side.channel.frame(peer, bytes, offset, length);
+                sendTo(peer, bytes, offset, length);
             } else {
+                heldBytes += length;
                 held.add(Arrays.copyOfRange(bytes, offset, offset + length));
             }
         }
@@ -119,12 +120,6 @@ final class LoopLink {
             }
         }
 
-        /** This runs on the peer's thread. */
-        @Override
-        public void onTaken(int length) {
-            peer.unsentBytes -= length;
-        }
-
         @Override
         public void flush() {
             side.loop.requireOwnThread();
@@ -133,7 +128,7 @@ final class LoopLink {
 
         @Override
         public long unsentBytes() {
-            return isOpen ? unsentBytes : 0;
+            return isOpen ? bytesOnTheWay() + heldBytes : 0;
         }
 
         /** The peer is this process's own code. */
@@ -161,7 +156,8 @@ final class LoopLink {
 
         private void sendHeld() {
             if (held != null) {
-                held.forEach(frame -> side.channel.frame(peer, frame, 0, frame.length));
+                held.forEach(frame -> sendTo(peer, frame, 0, frame.length));
+                heldBytes = 0;
                 held = null;
             }
         }

@@ -47,7 +47,8 @@ final class SocketThread {
 
     void adopt(Channel accepted, Connection.Listener listener, @Nullable TlsContext tls) {
         Near near = new Near(listener);
-        outward.task(() -> away.sockets().accept(accepted, near.far, tls));
+        // Each end is made by the thread that writes to it, or the two would share a line of the cache.
+        outward.task(() -> away.sockets().accept(accepted, new Far(near), tls));
     }
 
     /** For the end of each turn at home. */
@@ -73,23 +74,31 @@ final class SocketThread {
     }
 
     /** A connection as the home loop sees it. As an addressee it takes what the peer has sent. */
-    private final class Near implements Connection, LoopChannel.Addressee {
-        final Far far = new Far(this);
+    private final class Near extends LoopChannel.Sender implements Connection, LoopChannel.Addressee {
         final Connection.Listener listener;
+        private @Nullable Far far;
         boolean closed;
-        long bytesWithCourier;
         volatile long bytesAtSocket;
 
         Near(Connection.Listener listener) {
+            super(outward);
             this.listener = listener;
+        }
+
+        void open(Far opened) {
+            far = opened;
+            listener.onOpen(this);
+        }
+
+        private Far far() {
+            return Objects.requireNonNull(far);
         }
 
         @Override
         public void send(byte[] bytes, int offset, int length) {
             home.requireOwnThread();
             if (!closed) {
-                bytesWithCourier += length;
-                outward.frame(far, bytes, offset, length);
+                sendTo(far(), bytes, offset, length);
             }
         }
 
@@ -101,30 +110,30 @@ final class SocketThread {
 
         @Override
         public long unsentBytes() {
-            return closed ? 0 : bytesWithCourier + bytesAtSocket;
+            return closed ? 0 : bytesOnTheWay() + bytesAtSocket;
         }
 
         @Override
         public void limitFrames(int maxBytes) {
-            outward.task(() -> far.socket().limitFrames(maxBytes));
+            outward.task(() -> far().socket().limitFrames(maxBytes));
         }
 
         @Override
         public void meterFrames(MemoryBudget.Meter meter) {
-            outward.task(() -> far.socket().meterFrames(meter));
+            outward.task(() -> far().socket().meterFrames(meter));
         }
 
         @Override
         public void pauseReading(boolean paused) {
             home.requireOwnThread();
-            outward.task(() -> far.socket().pauseReading(paused));
+            outward.task(() -> far().socket().pauseReading(paused));
         }
 
         @Override
         public void close() {
             home.requireOwnThread();
             closed = true;
-            outward.task(() -> far.socket().close());
+            outward.task(() -> far().socket().close());
         }
 
         @Override
@@ -160,7 +169,7 @@ final class SocketThread {
         @Override
         public void onOpen(Connection opened) {
             socket = opened;
-            homeward.task(() -> near.listener.onOpen(near));
+            homeward.task(() -> near.open(this));
         }
 
         @Override
@@ -183,11 +192,6 @@ final class SocketThread {
                 isWatched = true;
                 watched.add(this);
             }
-        }
-
-        @Override
-        public void onTaken(int length) {
-            near.bytesWithCourier -= length;
         }
 
         /** Returns true once nothing is left to send. */

@@ -1,6 +1,8 @@
 package kestrel.cluster;
 
+import com.sun.management.HotSpotDiagnosticMXBean;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -44,6 +46,32 @@ public final class JvmOptions {
             # Nor may it guess that a value is never null, as it often is in a new leader's first turns.
             -XX:+UnlockExperimentalVMOptions
             -XX:PerMethodSpecTrapLimit=0
+            """;
+
+    private static final String SERIAL_COLLECTOR = """
+            # State lives for ever in large arrays, and little else is allocated. So large arrays go straight to the old
+            # generation, and only a small young generation is ever collected.
+            -XX:+UseSerialGC
+            # A pause costs about a millisecond even when nothing survives it, so pauses should be rare.
+            -Xmn%s
+            -XX:PretenureSizeThreshold=64k
+            -XX:MaxTenuringThreshold=1
+            """;
+
+    /** See journal/crowds.md. */
+    private static final String CONCURRENT_COLLECTOR = """
+            # A connection is dozens of small objects, and the APIs make more for each message. A collector that stops the
+            # process to copy them takes tens of milliseconds among thousands of connections. This one works beside it.
+            -XX:+UseShenandoahGC
+            -XX:ConcGCThreads=1
+            -XX:ParallelGCThreads=2
+            # It starts whenever this percentage of the heap has been allocated, so the rest is never touched.
+            -XX:+UnlockExperimentalVMOptions
+            -XX:ShenandoahGCHeuristics=compact
+            -XX:ShenandoahAllocationThreshold=3
+            -XX:ShenandoahGuaranteedGCInterval=0
+            # Memory that went back to the system would have to be faulted in again.
+            -XX:-ShenandoahUncommit
             """;
 
     /** The JDK's code that generates classes. */
@@ -97,28 +125,32 @@ public final class JvmOptions {
         }
     }
 
+    /** Some vendors build their JDK without it. Gateways then have the serial collector, and its pauses. */
+    private static boolean hasShenandoah() {
+        try {
+            var _ = ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class)
+                    .getVMOption("ShenandoahGCMode");
+            return true;
+        } catch (IllegalArgumentException _) {
+            return false;
+        }
+    }
+
     private static String of(Role role) {
         // Each GiB that the heap may reach costs 4 MiB of tables at once. These sizes hold all that funds' limits
         // admit, even with every order on one shard and at a price of its own.
         boolean holdsAccounts = role == Role.FUNDS || role == Role.SETTLEMENT || role == Role.SPARE;
         String heap = holdsAccounts ? "25g" : role == Role.MATCHING ? "15g" : "6g";
-        // The APIs make objects for each message, and a pause takes tens of milliseconds among thousands of
-        // connections.
-        String young = role == Role.GATEWAY ? "192m" : "24m";
-        return """
-                # State lives for ever in large arrays, and little else is allocated. So the heap is reserved at its full
-                # size, which costs nothing until it is touched, large arrays go straight to the old generation, and only
-                # a small young generation is ever collected.
-                -XX:+UseSerialGC
+        String collector = role != Role.GATEWAY
+                ? SERIAL_COLLECTOR.formatted("24m")
+                : hasShenandoah() ? CONCURRENT_COLLECTOR : SERIAL_COLLECTOR.formatted("192m");
+        return collector + """
+                # The heap is reserved at its full size, which costs nothing until it is touched.
                 -XX:InitialRAMPercentage=75
                 -XX:MaxRAMPercentage=75
                 -XX:ErgoHeapSizeLimit=%s
-                # A pause costs about a millisecond even when nothing survives it, so pauses should be rare.
-                -Xmn%s
-                -XX:PretenureSizeThreshold=64k
                 -XX:TLABSize=64k
                 -XX:-ResizeTLAB
-                -XX:MaxTenuringThreshold=1
                 # Loading classes must never cause a full collection.
                 -XX:MetaspaceSize=256m
                 -XX:+DisableExplicitGC
@@ -133,6 +165,6 @@ public final class JvmOptions {
                 -XX:+ExitOnOutOfMemoryError
                 # Netty would otherwise make an object for each read and write, and generate code to allocate its buffers.
                 --sun-misc-unsafe-memory-access=allow
-                """.formatted(heap, young, role == Role.FUNDS || role == Role.SETTLEMENT ? 4 : 2);
+                """.formatted(heap, role == Role.FUNDS || role == Role.SETTLEMENT ? 4 : 2);
     }
 }

@@ -329,6 +329,7 @@ final class Dialer {
             startNanos = nowNanos;
             pingNanos = nowNanos;
             connection = network.connect(address(), this);
+            Trace.at("dial");
         }
 
         Address address() {
@@ -451,6 +452,7 @@ final class Dialer {
         @Override
         public void onOpen(Connection opened) {
             opened.limitFrames(Frames.MAX_GATEWAY_BYTES);
+            Trace.at("open");
             new ClientMessage.Logon(Frames.VERSION, keyId, secret, venueVersion, owner.history()).write(out.clear());
             opened.send(out.array(), 0, out.size());
         }
@@ -464,6 +466,7 @@ final class Dialer {
                 return;
             }
             lastProblem = "gateway " + address() + ": " + cause;
+            if (current == this) {Trace.at("lost"); if (Trace.kill==0) Trace.why(cause);} else Trace.at("fail");
             failed.set(index);
             if (current == this) {
                 aimAwayFrom(this);
@@ -535,6 +538,7 @@ final class Dialer {
                 case GatewayMessage.Status status
                 when current == this -> {
                     if (lostNanos != NEVER) {
+                        Trace.at("sub");
                         longestOutageNanos = Math.max(longestOutageNanos, platform.nanos() - lostNanos);
                         lostNanos = NEVER;
                     }
@@ -609,6 +613,8 @@ final class Dialer {
         }
 
         private void takeOver(int level) {
+            Trace.at("wel");
+            if (current != null) Trace.why(current.silent?"silent":current.impairment>0?"imp"+current.impairment:"home");
             if (current != null) {
                 if (current.silent) {
                     // How long that silence lasts will not be heard, and it may be this host's own noise.

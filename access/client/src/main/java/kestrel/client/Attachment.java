@@ -168,7 +168,7 @@ final class Attachment {
         progressed = true;
         switch (reply.status()) {
             case ATTACHED -> {
-                attaching = false;
+                attaching = false; Trace.at("att");
                 known = true;
                 shortSession = reply.shortSession();
                 if (highestAtStart < 0) {

@@ -350,6 +350,8 @@ final class Dialer {
             if (!isHungUp) {
                 connection = network.connect(address(), this);
                 isLoggingOn = true;
+            Trace.at("dial");
+            if (System.getenv("L3WHY")!=null) Trace.why("dial "+(current==null?(candidates.isEmpty()?"none":"second"):current.silent?"silent":current.impairment>0?"imp"+current.impairment:"home"));
             }
             return isLoggingOn;
         }
@@ -494,6 +496,7 @@ final class Dialer {
         @Override
         public void onOpen(Connection opened) {
             opened.limitFrames(Frames.MAX_GATEWAY_BYTES);
+            Trace.at("open");
             if (current == null) {
                 // The logon may queue behind a crowd's, which would only get slower if each of them dialled again.
                 dialNanos = Math.max(dialNanos, platform.nanos() + lostPaceNanos / 4);
@@ -511,6 +514,7 @@ final class Dialer {
                 return;
             }
             lastProblem = "gateway " + address() + ": " + cause;
+            if (current == this) {Trace.at("lost"); if (Trace.kill==0) Trace.why(cause);} else {Trace.at("fail"); if (System.getenv("L3WHY")!=null) Trace.why("cand "+cause);}
             failed.set(index);
             if (current == this) {
                 aimAwayFrom(this);
@@ -583,6 +587,7 @@ final class Dialer {
                 case GatewayMessage.Status status
                 when current == this -> {
                     if (lostNanos != NEVER) {
+                        Trace.at("sub");
                         longestOutageNanos = Math.max(longestOutageNanos, platform.nanos() - lostNanos);
                         lostNanos = NEVER;
                     }
@@ -659,6 +664,8 @@ final class Dialer {
         }
 
         private void takeOver(int level) {
+            Trace.at("wel");
+            if (current != null) Trace.why(current.silent?"silent":current.impairment>0?"imp"+current.impairment:"home");
             if (current != null) {
                 if (current.silent) {
                     // How long that silence lasts will not be heard, and it may be this host's own noise.

@@ -20,10 +20,10 @@ final class CrowdSockets {
     static final int MOST_WAITING = 16_384;
 
     /**
-     * A new socket costs the loop about half of this once it is read. A fixed number for each turn would instead admit a crowd most
+     * A new socket costs the loop about this long once it is read. A fixed number for each turn would instead admit a crowd most
      * slowly when the loop is busiest, which is just when a neighbour has failed.
      */
-    private static final long ADOPTION_GAP_NANOS = 50_000;
+    private static final long ADOPTION_GAP_NANOS = 30_000;
 
     private static final int LEAST_ADOPTIONS_PER_TURN = 8;
     private static final int MOST_ADOPTIONS_PER_TURN = 128;

@@ -67,7 +67,7 @@ final class Feed {
 
     Feed(int shard, Backend.ShardStream stream, @Nullable Tail tail) {
         this.tail = tail;
-        fewMembers = tail == null ? new ArrayList<>(0) : null;
+        fewMembers = null;
         this.shard = shard;
         this.stream = stream;
     }

@@ -75,7 +75,7 @@ final class ShardFeeds {
         this.router = router;
         this.all = all;
         this.gaps = gaps;
-        live = new Feed(shard, backend.openAtEnd(shard), tail);
+        live = new Feed(shard, backend.openAtEnd(shard), Boolean.getBoolean("notail") ? null : tail);
     }
 
     Backend.ShardStream liveStream() {
@@ -165,7 +165,7 @@ final class ShardFeeds {
         if (live.stream.isExpired()) {
             Feed expired = live;
             tail.forget(shard);
-            live = new Feed(shard, backend.openAtEnd(shard), tail);
+            live = new Feed(shard, backend.openAtEnd(shard), Boolean.getBoolean("notail") ? null : tail);
             disband(expired);
         }
         boolean placing = !(arrived.isEmpty() && waiting.isEmpty()) && live.stream.isOpen();

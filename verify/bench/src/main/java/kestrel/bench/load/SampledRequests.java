@@ -31,7 +31,7 @@ public final class SampledRequests {
         if (!StageMarks.isSampled(result.timeMicros) || seen++ % oneIn != 0) {
             return;
         }
-        kept.add(new Journey(result.shard, result.timeMicros, dueNanos, nowNanos));
+        kept.add(new Journey(result.shard, result.timeMicros, dueNanos, nowNanos & ~3L | Math.min(3, (result.account - 1) / 50000)));
         if (kept.size() == MAX_KEPT) {
             kept = new ArrayList<>(IntStream.range(0, MAX_KEPT / 2)
                     .mapToObj(i -> kept.get(2 * i))

@@ -47,7 +47,7 @@ final class Passages {
             legs.add(new Leg(end.stage, passage.process, passage.atMicros - beforeMicros));
             beforeMicros = passage.atMicros;
         }
-        legs.add(new Leg("reporting", "client", journey.heardNanos() / 1000 - beforeMicros));
+        legs.add(new Leg("reporting", "gateway-" + (journey.heardNanos() & 3), journey.heardNanos() / 1000 - beforeMicros));
         return Stream.of(legs);
     }
 

@@ -55,7 +55,8 @@ final class Applier implements Runnable {
     }
 
     @Override
-    public void run() {
+    public void run() { long t = System.nanoTime(); run0(); kestrel.protocol.Probe.add(5, System.nanoTime() - t); }
+    void run0() {
         reader.wrap(entries);
         undoLog.forgetUpTo(commitStamp);
         for (long before = stampBefore; reader.hasRemaining(); ) {

@@ -11,6 +11,11 @@ public interface Connection {
     /** Sends what is queued now, ahead of the rest of the turn's work, unless the link's pace holds it back. */
     void flush();
 
+    /** How far apart the {@link Pacer} keeps its writes while it is busy, or zero if none is ever held back. */
+    default long paceNanos() {
+        return 0;
+    }
+
     /** Bytes that the peer's slowness keeps queued here. The sender must bound them. */
     long unsentBytes();
 

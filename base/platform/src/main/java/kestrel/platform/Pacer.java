@@ -57,8 +57,13 @@ public final class Pacer {
         slowestPaceLinks = Math.max(LEAST_FULL_PACE_LINKS, FULL_PACE_LINKS * 3 / (partitions + 2));
     }
 
-    /** Counts a write, and returns when the link may have its next. */
-    public long onWrite(long nowNanos, long leastGapNanos) {
+    /**
+     * Counts a write, and returns when the link may have its next. A link may make up for one gap that it left unused, so
+     * that writes which are few enough on average are not held back for coming unevenly.
+     *
+     * @param dueNanos what this returned for the link's last write
+     */
+    public long onWrite(long nowNanos, long leastGapNanos, long dueNanos) {
         spentNanos += leastGapNanos;
         if (nowNanos - reviewedAtNanos >= REVIEW_NANOS) {
             double load = spentNanos / (affordedLinks(nowNanos - reviewedAtNanos) * (nowNanos - reviewedAtNanos));
@@ -67,7 +72,13 @@ public final class Pacer {
             reviewedAtNanos = nowNanos;
             spentNanos = 0;
         }
-        return nowNanos + (long) (leastGapNanos * stretch);
+        long gapNanos = gapNanos(leastGapNanos);
+        return Math.clamp(dueNanos, nowNanos - gapNanos, nowNanos) + gapNanos;
+    }
+
+    /** The present gap of a busy link. */
+    public long gapNanos(long leastGapNanos) {
+        return (long) (leastGapNanos * stretch);
     }
 
     private double affordedLinks(long sinceReviewNanos) {

@@ -40,6 +40,13 @@ class PacerTest {
         assertThat(writesInTheLaterSecond(10, 4 * SECOND)).isBetween(usual * 7 / 10, usual * 8 / 10);
     }
 
+    @Test
+    void aLinkMakesUpForOneUnusedGapAndNoMore() {
+        long due = pacer.onWrite(SECOND, GAP, 0);
+        assertThat(due).isEqualTo(SECOND);
+        assertThat(pacer.onWrite(SECOND, GAP, due)).isEqualTo(SECOND + GAP);
+    }
+
     /** Links that always have something to send, for two seconds. */
     private long writesInTheLaterSecond(int links, long startNanos) {
         PriorityQueue<Long> due = new PriorityQueue<>();
@@ -51,7 +58,7 @@ class PacerTest {
             writes += now >= startNanos + SECOND ? 1 : 0;
             workedNanos += (long) (load * (now - lastNanos));
             lastNanos = now;
-            due.add(pacer.onWrite(now, GAP));
+            due.add(pacer.onWrite(now, GAP, now));
         }
         return writes;
     }

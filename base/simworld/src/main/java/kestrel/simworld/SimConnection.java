@@ -101,7 +101,7 @@ final class SimConnection implements Connection {
             return;
         }
         if (network.leastGapNanos() > 0) {
-            dueNanos = process.pacer.onWrite(world.nanos(), network.leastGapNanos());
+            dueNanos = process.pacer.onWrite(world.nanos(), network.leastGapNanos(), dueNanos);
         }
         host().packets().sendTo(Objects.requireNonNull(peer).host().packets());
         long arrivalNanos = nextArrivalNanos();
@@ -115,6 +115,11 @@ final class SimConnection implements Connection {
             }
         }
         queued.clear();
+    }
+
+    @Override
+    public long paceNanos() {
+        return process.pacer.gapNanos(network.leastGapNanos());
     }
 
     @Override

@@ -64,7 +64,7 @@ public final class OrderReplica extends Replica<Orderer> {
 
     @Override
     long workAsLeader(Orderer orderer, long nowNanos) {
-        return orderer.sendReceipts(nowNanos);
+        return Math.min(orderer.batchesDueAt(nowNanos), orderer.sendReceipts(nowNanos));
     }
 
     @Override

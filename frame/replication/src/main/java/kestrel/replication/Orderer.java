@@ -83,6 +83,7 @@ final class Orderer implements LogAuthor {
     /** As of when the partitions were last told of their own batches. */
     private OrderReceipt told = OrderReceipt.NONE;
 
+    private long orderAt;
     private long receiptsAt;
     private Wiring wiring;
     /** The cursors as of a position of this log, which become the pins when that commits. */
@@ -120,7 +121,9 @@ final class Orderer implements LogAuthor {
         if (machine.sources() == 0) {
             takeHandovers();
         }
-        while (log.log.end() - start < BYTES_PER_TURN && log.log.end() - log.commit() < MAX_UNCOMMITTED_BYTES) {
+        while (nowNanos >= orderAt
+                && log.log.end() - start < BYTES_PER_TURN
+                && log.log.end() - log.commit() < MAX_UNCOMMITTED_BYTES) {
             int source = earliest();
             if (source < 0 || awaitsBacklog()) {
                 break;
@@ -130,13 +133,20 @@ final class Orderer implements LogAuthor {
         if (leader.needsEntry()) {
             append(0, 0);
         }
+        boolean hasMore = log.log.end() - start >= BYTES_PER_TURN;
         if (log.log.end() != start) {
             mark();
+            orderAt = hasMore ? nowNanos : nowNanos + leader.cadenceNanos();
         }
         while (!uncommitted.isEmpty() && uncommitted.getFirst().end <= log.commit()) {
             committed = uncommitted.removeFirst();
         }
-        return log.log.end() - start >= BYTES_PER_TURN;
+        return hasMore;
+    }
+
+    /** When the batches that wait for the {@link Leader#cadenceNanos cadence} are due. */
+    long batchesDueAt(long nowNanos) {
+        return nowNanos < orderAt && earliest() >= 0 ? orderAt : Agent.IDLE;
     }
 
     /** @param lanesHaveMoved whether no twin can need a partition's own log again */
@@ -182,7 +192,7 @@ final class Orderer implements LogAuthor {
             }
         }
         told = latest;
-        receiptsAt = nowNanos + RECEIPT_GAP_NANOS;
+        receiptsAt = nowNanos + Math.max(RECEIPT_GAP_NANOS, 2 * leader.cadenceNanos());
         return Agent.IDLE;
     }
 

@@ -439,7 +439,8 @@ final class Sequencer implements LogAuthor {
         if (Math.max(requestBytes, decidedBytes) >= FULL_BATCH_BYTES) {
             return 0;
         }
-        long earliest = sealedAt + Math.max(leader.batchSpacingNanos(), thrift.sealGapNanos(requestBytes));
+        long spacingNanos = Math.max(leader.batchSpacingNanos(), leader.cadenceNanos());
+        long earliest = sealedAt + Math.max(spacingNanos, thrift.sealGapNanos(requestBytes));
         boolean sealing = lastStamp > log.lastStamp();
         if (awaited || floor > lastStamp || (!sealing && leader.needsEntry())) {
             // A batch sealed during a sync would only wait for the next one, and cost everyone a packet more.

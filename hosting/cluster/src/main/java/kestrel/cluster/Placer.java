@@ -18,12 +18,15 @@ import kestrel.protocol.Placement;
 public final class Placer {
     private static final int ROOM_FOR_FIRST_ALONE = 8;
 
+    /** The most processes that are left over when the others are coupled. */
+    private static final int RING = 3;
+
     private Placer() {}
 
     /**
      * Lanes go round the matching processes, and each twin lies a stride further on. The stride changes with each
      * round, so that two processes share as few lanes as they can, and it is long, so that the first shards, which hold
-     * the first pairs listed, share no process.
+     * the first pairs listed, share no process. But a few machines with many lanes each hold them in {@link #couples}.
      */
     public static Placement place(List<ProcessSpec> members, int lanes) {
         List<ProcessSpec> matching = withRole(members, Role.MATCHING);
@@ -40,7 +43,12 @@ public final class Placer {
         }
         int count = matching.size();
         int others = lanes - twins.size();
+        List<List<String>> couples = count > RING && 2 * count <= others ? couples(matching) : List.of();
         for (int lane = 0; lane < others; lane++) {
+            if (!couples.isEmpty()) {
+                twins.add(couples.get(lane % count));
+                continue;
+            }
             int first = count >= 2 * others ? 2 * lane : lane % count;
             int skipped = count >= 2 * others ? 0 : lane / count + (count - 1) / 3;
             twins.add(List.of(
@@ -108,6 +116,37 @@ public final class Placer {
             }
         }
         return List.copyOf(spots);
+    }
+
+    /**
+     * Each process with the partner that holds all its lanes too, so that a consumer needs links to only half of the processes,
+     * and the next consumer to the other half. Of an odd number, three form a ring. Empty if partners would share a zone.
+     */
+    private static List<List<String>> couples(List<ProcessSpec> matching) {
+        List<ProcessSpec> left = new ArrayList<>(matching);
+        Comparator<ProcessSpec> fullestZoneFirst = Comparator.comparingLong(process ->
+                -left.stream().filter(other -> process.closeness(other) > 0).count());
+        List<List<ProcessSpec>> rings = new ArrayList<>();
+        while (left.size() > RING) {
+            ProcessSpec one = Collections.min(left, fullestZoneFirst);
+            left.remove(one);
+            ProcessSpec other = Collections.min(
+                    left, Comparator.comparingInt(one::closeness).thenComparing(fullestZoneFirst));
+            left.remove(other);
+            rings.add(List.of(one, other));
+        }
+        rings.add(left);
+        List<List<ProcessSpec>> couples = IntStream.range(0, RING)
+                .boxed()
+                .flatMap(i -> rings.stream()
+                        .filter(ring -> i < ring.size())
+                        .map(ring -> List.of(ring.get(i), ring.get((i + 1) % ring.size()))))
+                .toList();
+        return couples.stream().anyMatch(two -> two.getFirst().closeness(two.getLast()) > 0)
+                ? List.of()
+                : couples.stream()
+                        .map(two -> two.stream().map(ProcessSpec::name).toList())
+                        .toList();
     }
 
     /** The first process from the stride on that is in another zone, or failing that on another host. */

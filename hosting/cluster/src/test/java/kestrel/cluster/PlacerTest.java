@@ -12,6 +12,7 @@ import kestrel.pipeline.health.DiskUse;
 import kestrel.pipeline.spec.ClusterSpec;
 import kestrel.pipeline.spec.ProcessSpec;
 import kestrel.pipeline.spec.Tuning;
+import kestrel.pipeline.stream.PreferredReplicas;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -56,6 +57,26 @@ class PlacerTest {
     @Test
     void inTheVenueLayoutTwoProcessesShareAtMostOneLane() {
         assertThat(lanes(plan()).stream().map(Set::copyOf)).doesNotHaveDuplicates();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {4, 5, 6, 7, 10})
+    void onSeparateMachinesEachConsumerNeedsHalfOfTheProcessesAndTogetherTheyUseAll(int processes) {
+        ClusterPlan plan = plan();
+        plan.matching = processes;
+        plan.hosts = IntStream.range(0, 30).mapToObj(i -> "h" + i).toList();
+        IntStream.range(0, 30).forEach(i -> plan.zoneOf.put("h" + i, "z" + i % 3));
+        List<List<String>> lanes = lanes(plan);
+        List<Set<String>> suppliers = IntStream.range(0, 2)
+                .mapToObj(turn -> PreferredReplicas.few(lanes, turn).stream()
+                        .map(List::getFirst)
+                        .collect(Collectors.toSet()))
+                .toList();
+
+        assertThat(suppliers).allSatisfy(some -> assertThat(some).hasSize(Math.ceilDiv(processes, 2)));
+        assertThat(suppliers.stream().flatMap(Set::stream).distinct()).hasSize(processes);
+        assertThat(Placer.weakSpots(new ClusterSpec(1, "", plan.members(1), plan.tuning), LANES))
+                .isEmpty();
     }
 
     @Test

@@ -23,6 +23,9 @@ public record Wiring(ClusterSpec spec, Venue venue) {
 
     private static final int UNWATCHED_PACES = 5;
 
+    /** A matching machine that wrote to several partitions as often as to gateways would have few packets left for results. */
+    private static final int SHARED_FEEDBACK_PACES = 4;
+
     /** The placement may name processes that the cluster file does not. */
     public Wiring {
         spec = spec.with(venue.placement());
@@ -156,7 +159,8 @@ public record Wiring(ClusterSpec spec, Venue venue) {
     public List<Input> feedback(int partition, boolean whole) {
         List<List<String>> copies = laneCopies(partition);
         long perPace = spec.isSpread() ? 2 : FEW_SUPPLIERS;
-        long pace = spec.tuning().nanos(Setting.FEEDBACK_PACE_US) * Math.max(1, supplierCount(copies) / perPace);
+        long least = spec.isSpread() && hasOrderLog() ? SHARED_FEEDBACK_PACES : 1;
+        long pace = spec.tuning().nanos(Setting.FEEDBACK_PACE_US) * Math.max(least, supplierCount(copies) / perPace);
         long slow = spec.tuning().nanos(Setting.SETTLEMENT_PACE_US);
         long progress = partitions() > 1 ? pace : StreamSpec.TIP_NANOS;
         List<Input> inputs = new ArrayList<>();

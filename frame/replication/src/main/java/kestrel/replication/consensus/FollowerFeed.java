@@ -86,6 +86,11 @@ final class FollowerFeed {
         return mayStop;
     }
 
+    /** See {@link Link#paceNanos}. */
+    long paceNanos() {
+        return link.paceNanos();
+    }
+
     boolean isConnected() {
         return link.isOpen();
     }

@@ -13,6 +13,9 @@ import org.jspecify.annotations.Nullable;
 public final class Leader {
     private static final long RENEWAL_NANOS = 2_000_000_000L;
 
+    /** One write for the entries, one for the notice of their sync, and one to spare. */
+    private static final int PACES_PER_APPEND = 3;
+
     private final Group group;
     private final ReplicatedLog log;
     private final FollowerFeed[] feeds;
@@ -67,6 +70,16 @@ public final class Leader {
         // With a member out, no other cure is coming, and marking it in waits behind the same queue.
         long limitNanos = membership.phase() == Membership.Phase.ALL ? 2 * group.timeoutNanos : group.timeoutNanos / 3;
         return lag.nanos() > limitNanos ? group.timeoutNanos : 0;
+    }
+
+    /**
+     * How far apart appends should be, so that no paced link holds one back. Every later hop then has few enough packets to
+     * send each at once, and a request waits for its turn here alone. Zero unless links are paced. See journal/batch-cadence.md.
+     */
+    public long cadenceNanos() {
+        long first = feeds[feeds[0].isConnected() ? 0 : 1].paceNanos();
+        long second = feeds[feeds[1].isConnected() ? 1 : 0].paceNanos();
+        return PACES_PER_APPEND * Math.min(first, second);
     }
 
     boolean hasNoEntry() {

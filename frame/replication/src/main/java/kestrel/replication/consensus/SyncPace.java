@@ -25,10 +25,10 @@ final class SyncPace {
         sharesHost = !host.mesh().spec().isSpread();
     }
 
-    /** Whether no request waits for this follower. */
+    /** Whether no request waits for this follower to hear of a commit. */
     boolean isAtLeisure() {
         Source source = host.source(service);
-        return sharesHost && (source == null || !host.isAwaited(source));
+        return source == null || !host.isAwaited(source);
     }
 
     /** Returns when it must be called again. */
@@ -36,7 +36,8 @@ final class SyncPace {
         if (log.durable() == log.end()) {
             return Agent.IDLE;
         }
-        if (!urgent && nowNanos < flushAt && log.end() - flushedEnd < MOST_GATHERED_BYTES && isAtLeisure()) {
+        boolean gathers = !urgent && sharesHost && isAtLeisure();
+        if (gathers && nowNanos < flushAt && log.end() - flushedEnd < MOST_GATHERED_BYTES) {
             return flushAt;
         }
         if (log.end() != flushedEnd) {

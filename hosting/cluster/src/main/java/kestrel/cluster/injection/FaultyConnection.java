@@ -88,6 +88,11 @@ final class FaultyConnection implements Connection, Connection.Listener {
     }
 
     @Override
+    public long paceNanos() {
+        return socket().paceNanos();
+    }
+
+    @Override
     public long unsentBytes() {
         return socket().unsentBytes() + Math.max(0, out.bytes - WINDOW_BYTES);
     }

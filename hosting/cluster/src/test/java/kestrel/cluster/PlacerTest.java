@@ -67,7 +67,7 @@ class PlacerTest {
         plan.hosts = IntStream.range(0, 30).mapToObj(i -> "h" + i).toList();
         IntStream.range(0, 30).forEach(i -> plan.zoneOf.put("h" + i, "z" + i % 3));
         List<List<String>> lanes = lanes(plan);
-        List<Set<String>> suppliers = IntStream.range(0, 2)
+        List<Set<String>> suppliers = IntStream.range(0, 6)
                 .mapToObj(turn -> PreferredReplicas.few(lanes, turn).stream()
                         .map(List::getFirst)
                         .collect(Collectors.toSet()))

@@ -1,6 +1,7 @@
 package kestrel.pipeline.stream;
 
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -8,9 +9,13 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Collectors;
 
 /** Chooses which twin of each log a consumer prefers. Streams from one process share packets, so it uses few. */
 public final class PreferredReplicas {
+    /** So many consumers in a row share out couples and rings of three evenly. */
+    private static final int TURNS_PER_ROUND = 6;
+
     private PreferredReplicas() {}
 
     /**
@@ -19,6 +24,15 @@ public final class PreferredReplicas {
      * @param turn spreads different consumers over different processes
      */
     public static List<List<String>> few(List<List<String>> twins, int turn) {
+        List<String> taken = new ArrayList<>();
+        for (int earlier = turn - turn % TURNS_PER_ROUND; earlier < turn; earlier++) {
+            cover(twins, earlier, taken).stream().map(List::getFirst).distinct().forEach(taken::add);
+        }
+        return cover(twins, turn, taken);
+    }
+
+    /** @param taken each process as often as earlier turns have chosen it */
+    private static List<List<String>> cover(List<List<String>> twins, int turn, List<String> taken) {
         List<List<String>> chosen = new ArrayList<>(twins);
         Map<String, Set<Integer>> open = new LinkedHashMap<>();
         for (int log = 0; log < twins.size(); log++) {
@@ -26,9 +40,14 @@ public final class PreferredReplicas {
                 open.computeIfAbsent(process, _ -> new LinkedHashSet<>()).add(log);
             }
         }
+        Map<String, Long> uses = taken.stream().collect(Collectors.groupingBy(name -> name, Collectors.counting()));
+        Comparator<String> merit = Comparator.<String>comparingInt(
+                        name -> open.getOrDefault(name, Set.of()).size())
+                .thenComparingLong(name -> -uses.getOrDefault(name, 0L));
         // The first log is likely the busiest, so its twins take turns whatever else they hold.
         for (boolean first = true; !open.isEmpty(); first = false) {
-            String supplier = first ? open.keySet().iterator().next() : next(open, twins, turn);
+            String supplier =
+                    first ? open.keySet().iterator().next() : Collections.max(candidates(open, twins, turn), merit);
             for (Integer log : List.copyOf(open.getOrDefault(supplier, Set.of()))) {
                 List<String> holders = twins.get(log);
                 chosen.set(log, Upstreams.preferring(holders, holders.indexOf(supplier)));
@@ -40,23 +59,13 @@ public final class PreferredReplicas {
         return chosen;
     }
 
-    /** A process with one log left is never a better choice than its twin. Failing that, the one with most. */
-    private static String next(Map<String, Set<Integer>> open, List<List<String>> twins, int turn) {
-        for (Map.Entry<String, Set<Integer>> entry : open.entrySet()) {
-            if (entry.getValue().size() == 1) {
-                return busiest(
-                        Upstreams.preferring(
-                                twins.get(entry.getValue().iterator().next()), turn),
-                        open);
+    /** A process with one log left is never a better choice than its twin. */
+    private static Collection<String> candidates(Map<String, Set<Integer>> open, List<List<String>> twins, int turn) {
+        for (Set<Integer> logs : open.values()) {
+            if (logs.size() == 1) {
+                return Upstreams.preferring(twins.get(logs.iterator().next()), turn);
             }
         }
-        return busiest(List.copyOf(open.keySet()), open);
-    }
-
-    private static String busiest(List<String> processes, Map<String, Set<Integer>> open) {
-        return Collections.max(
-                processes,
-                Comparator.comparingInt(
-                        name -> open.getOrDefault(name, Set.of()).size()));
+        return open.keySet();
     }
 }

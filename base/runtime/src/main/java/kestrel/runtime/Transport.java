@@ -12,9 +12,12 @@ import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.channel.unix.RawUnixChannelOption;
+import java.net.InetSocketAddress;
+import java.net.SocketAddress;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /** How sockets are polled. */
 public enum Transport {
@@ -43,9 +46,7 @@ public enum Transport {
     /** The kernel's smoothed estimate, or zero on loopback and where it does not tell. */
     static long roundTripNanos(Channel socket) {
         try {
-            return socket instanceof EpollSocketChannel tcp
-                            && tcp.isActive()
-                            && !tcp.remoteAddress().getAddress().isLoopbackAddress()
+            return socket instanceof EpollSocketChannel tcp && tcp.isActive() && !isLoopback(tcp.remoteAddress())
                     ? TimeUnit.MICROSECONDS.toNanos(tcp.tcpInfo().rtt())
                     : 0;
         } catch (ChannelException _) {
@@ -65,6 +66,11 @@ public enum Transport {
                 // The socket has closed, or the host forbids the choice, which costs only speed.
             }
         }
+    }
+
+    static boolean isLoopback(@Nullable SocketAddress address) {
+        return address instanceof InetSocketAddress internet
+                && internet.getAddress().isLoopbackAddress();
     }
 
     IoHandlerFactory handlers() {

@@ -107,7 +107,7 @@ final class Replays {
     private void locate(Subscription subscription, BitSet logs) {
         Arrays.fill(firstEntries, Long.MAX_VALUE);
         oldestEntry = Long.MAX_VALUE;
-        tail.entriesAfter(logs, subscription.cursor, firstEntries);
+        tail.entriesAfter(logs, subscription, firstEntries);
         for (int log = logs.nextSetBit(0); log >= 0; log = logs.nextSetBit(log + 1)) {
             if (firstEntries[log] == Tail.NONE) {
                 firstEntries[log] = Long.MAX_VALUE;

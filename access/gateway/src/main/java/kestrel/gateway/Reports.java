@@ -81,7 +81,7 @@ final class Reports implements Agent {
             Platform platform) {
         crowdClock = new FanOutClock(platform::crowdedShare);
         tail = new Tail(shardCount + 1, catchUpBytes / TAIL_PART, tailNanos);
-        interest = new SubscribedPartitions(backend, tail::forgetAll);
+        interest = new SubscribedPartitions(backend, tail);
         router = new EntryRouter(index, all, stopwatch, platform::nanos);
         this.shardCount = shardCount;
         shards = new ShardFeeds[shardCount + 1];
@@ -136,7 +136,7 @@ final class Reports implements Agent {
                 fanOuts.computeIfAbsent(key.id(), _ -> new FanOut()));
         all.add(subscription);
         index.add(subscription);
-        interest.add(subscription.accounts);
+        subscription.firstTailEntry = interest.add(subscription.accounts);
         // One that wants no reports has no place in the logs, and so none that could expire.
         if (!subscription.accounts.isEmpty()) {
             starts.add(subscription);

@@ -300,7 +300,7 @@ final class ShardFeeds {
     private boolean joinCatchUp(Subscription subscription, long nowNanos) {
         long position = position(subscription);
         int chain = subscription.cursor.chain(shard);
-        long kept = tail.entryAfter(shard, subscription.cursor);
+        long kept = tail.entryAfter(shard, subscription);
         boolean fromTail = kept != Tail.NONE;
         Feed nearest = null;
         for (Feed feed : catchUps) {

@@ -14,26 +14,34 @@ final class SubscribedPartitions {
     private static final long NARROWING_NANOS = 5_000_000_000L;
 
     private final Backend backend;
-    private final Runnable onWidened;
+    private final Tail tail;
+    /** For each partition that is wanted, the first of the tail's entries from which none has left it out. */
+    private final long[] firstEntries = new long[Long.SIZE];
+
     private final Map<Accounts, Integer> subscribed = new HashMap<>();
     private Listing listing;
     private int[] subscribers;
     private long wanted;
     private long reviewNanos;
 
-    /** {@code onWidened} runs when the next entries may have events of a partition that earlier ones left out. */
-    SubscribedPartitions(Backend backend, Runnable onWidened) {
-        this.onWidened = onWidened;
+    SubscribedPartitions(Backend backend, Tail tail) {
+        this.tail = tail;
         this.backend = backend;
         listing = Objects.requireNonNull(backend.venue()).listing();
         subscribers = new int[listing.partitions()];
         wanted = -1L >>> -subscribers.length;
     }
 
-    /** Call it before the subscription is given any entry. */
-    void add(Accounts accounts) {
+    /** Call it before the subscription is given any entry. Returns the first of the tail's entries that can serve these accounts. */
+    long add(Accounts accounts) {
         subscribed.merge(accounts, 1, Integer::sum);
-        want(wanted | count(accounts, 1));
+        long partitions = count(accounts, 1);
+        want(wanted | partitions);
+        long firstEntry = 0;
+        for (long left = partitions; left != 0; left &= left - 1) {
+            firstEntry = Math.max(firstEntry, firstEntries[Long.numberOfTrailingZeros(left)]);
+        }
+        return firstEntry;
     }
 
     void remove(Accounts accounts) {
@@ -48,6 +56,7 @@ final class SubscribedPartitions {
             subscribers = new int[next.partitions()];
             subscribed.forEach(this::count);
             want(-1L >>> -subscribers.length);
+            tail.forgetAll();
         }
     }
 
@@ -86,8 +95,8 @@ final class SubscribedPartitions {
     }
 
     private void want(long partitions) {
-        if ((partitions & ~wanted) != 0) {
-            onWidened.run();
+        for (long added = partitions & ~wanted; added != 0; added &= added - 1) {
+            firstEntries[Long.numberOfTrailingZeros(added)] = tail.nextEntry();
         }
         if (partitions != wanted) {
             wanted = partitions;

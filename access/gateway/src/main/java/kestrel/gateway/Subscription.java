@@ -40,6 +40,9 @@ final class Subscription {
     /** Those in which it waits for {@link Replays}, with no feed. */
     final BitSet awaitsReplayIn = new BitSet(0);
 
+    /** The {@link Tail}'s earlier entries were read without a funds partition of its accounts. */
+    long firstTailEntry;
+
     long lastLookup;
 
     Subscription(Accounts accounts, ReportCursor cursor, boolean takesNotices, ReportSink sink, FanOut fanOut) {

@@ -143,16 +143,22 @@ final class Tail {
                 && !cursor.isInGap(log);
     }
 
-    /** The entry that follows the cursor, or {@link #NONE} if that is not kept, or the cursor is false. */
-    long entryAfter(int log, ReportCursor cursor) {
-        return entryAt(log, cursor, search(directories[log], 0, cursor.position(log)));
+    /** No entry that is kept from now on has a lower name. */
+    long nextEntry() {
+        return ring.end();
+    }
+
+    /** The entry that follows its cursor, or {@link #NONE} if that is not kept for its accounts, or the cursor is false. */
+    long entryAfter(int log, Subscription reader) {
+        return entryAt(log, reader, search(directories[log], 0, reader.cursor.position(log)));
     }
 
     /**
      * Fills in {@link #entryAfter} for each of the logs. Nearly every step of a search misses the cache, so the searches take their
      * steps together, and the misses overlap.
      */
-    void entriesAfter(BitSet logs, ReportCursor cursor, long[] entries) {
+    void entriesAfter(BitSet logs, Subscription reader, long[] entries) {
+        ReportCursor cursor = reader.cursor;
         long most = 0;
         for (int log = logs.nextSetBit(0); log >= 0; log = logs.nextSetBit(log + 1)) {
             entries[log] = directories[log].first();
@@ -168,17 +174,21 @@ final class Tail {
             }
         }
         for (int log = logs.nextSetBit(0); log >= 0; log = logs.nextSetBit(log + 1)) {
-            entries[log] = entryAt(log, cursor, entries[log]);
+            entries[log] = entryAt(log, reader, entries[log]);
         }
     }
 
-    private long entryAt(int log, ReportCursor cursor, long row) {
+    private long entryAt(int log, Subscription reader, long row) {
+        ReportCursor cursor = reader.cursor;
         LongRing directory = directories[log];
         if (cursor.isInGap(log) || row == directory.end() || directory.get(row) != cursor.position(log)) {
             return NONE;
         }
         long entry = directory.get(row + 1);
-        return entry >= ring.first() && high(ring.get(entry + CHAINS)) == cursor.chain(log) ? entry : NONE;
+        return entry >= Math.max(ring.first(), reader.firstTailEntry)
+                        && high(ring.get(entry + CHAINS)) == cursor.chain(log)
+                ? entry
+                : NONE;
     }
 
     int logOf(long entry) {

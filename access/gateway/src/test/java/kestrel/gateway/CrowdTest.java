@@ -4,16 +4,20 @@ import static kestrel.gateway.Rig.buy;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import kestrel.client.Client;
 import kestrel.client.ClientGroup;
 import kestrel.client.ClientOptions;
+import kestrel.client.Event;
 import kestrel.platform.Address;
 import kestrel.protocol.client.Accounts;
 import kestrel.protocol.client.ReportCursor;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** No load may feed itself: what a crowd does about a fault must not give it a reason to do more. */
 class CrowdTest {
@@ -249,6 +253,46 @@ class CrowdTest {
 
         assertThat(spent[0]).isGreaterThan(1 << 20);
         assertThat(spent[1]).isLessThan(80 << 10);
+    }
+
+    /** Packets stand for the gateway's work, since waking a connection is most of what a copy costs. */
+    @ParameterizedTest
+    @CsvSource({"0, 12000", "0.8, 5000"})
+    void thousandsOfFollowersOfOneAccountTakeABoundedShareAndDelayNoOtherKey(double starvedShare, int mostPackets) {
+        int followers = 4 * SIZE;
+        int[] heard = new int[followers];
+        List<Client> clients = new ArrayList<>();
+        rig.newHost().start(platform -> {
+            ClientGroup group = new ClientGroup(platform);
+            IntStream.range(0, followers)
+                    .forEach(each -> clients.add(group.add(
+                            Rig.options().accounts(Accounts.range(2, 2)),
+                            report -> heard[each] += report.event == Event.RESTING ? 1 : 0)));
+            return group;
+        });
+        Rig.User other = rig.connect(new ClientOptions(List.of(Rig.ADDRESSES.getFirst()), "operator", "secret")
+                .accounts(Accounts.range(1, 1)));
+        rig.await(() -> clients.stream().allMatch(Client::isReady));
+        rig.gatewayHost(0).starve(starvedShare);
+        rig.run(2000);
+
+        long before = rig.gatewayHost(0).packets().sent();
+        for (int id = 1; id <= 100; id++) {
+            rig.venue.match(buy(2, id, 0));
+            other.send(buy(1, id, 0));
+            rig.run(10);
+            assertThat(other.of(Event.RESTING)).hasSize(id);
+        }
+        assertThat(rig.gatewayHost(0).packets().sent() - before)
+                .as("in a second, where every event would wake all")
+                .isLessThan(mostPackets + followers);
+
+        rig.gatewayHost(0).starve(0);
+        for (int second = 0; second < 120 && IntStream.of(heard).min().orElseThrow() < 100; second++) {
+            rig.run(1000);
+        }
+        assertThat(heard).containsOnly(100);
+        assertThat(clients).allMatch(client -> client.reconnects() == 0);
     }
 
     @Test

@@ -158,6 +158,20 @@ class TailTest {
         assertThat(rig.backends[1].catchUpStreams).isOne();
     }
 
+    @Test
+    void aClientOfAnotherPartitionLeavesTheTailToThoseThatItCanServe() {
+        resident.host.kill();
+        rig.connect(Rig.optionsFor(1).accounts(Accounts.range(2, 2)));
+        rig.run(6000);
+        Checkpoint saved = leave(Accounts.range(4, 4));
+        rig.venue.match(buy(4, 1, 0));
+        rig.run(20);
+        rig.connect(Rig.optionsFor(1).accounts(Accounts.range(1, 1)));
+
+        assertThat(resume(saved, Accounts.range(4, 4)).story()).containsExactly("1 accepted", "1 resting");
+        assertThat(rig.backends[1].catchUpStreams).isZero();
+    }
+
     /** The smallest heap gives a tail that drops entries all the time, and whose buckets each have many accounts. */
     @ParameterizedTest
     @ValueSource(longs = {1 << 21, 1 << 24, 1L << 32})

@@ -9,7 +9,8 @@ import kestrel.platform.RarePath;
 
 /**
  * Brings subscriptions that are a little behind up to the live feeds, by giving each only its own entries of the {@link Tail}. One that
- * has missed much is left to a catch-up feed, which it can share with others like it.
+ * has missed much is left to a catch-up feed, which it can share with others like it. But such a feed reads everybody's entries, and must
+ * outrun the live one. So a few long replays a second are made too, for the busy clients that send most of a crowd's requests.
  *
  * <p>Work is counted in bytes of entries to decode, and other steps by what they cost beside that.
  */
@@ -18,9 +19,18 @@ final class Replays {
     /** Of one subscription's search. */
     private static final long MOST_STEPS = 32_768;
 
-    private static final int MOST_ENTRIES = 512;
-    /** Of one subscription, in one log. */
-    private static final long MOST_BYTES = 16 << 10;
+    /** A replay is short if it has no more entries than this, and in no log more bytes than that. */
+    private static final int SHORT_ENTRIES = 512;
+
+    private static final long SHORT_BYTES = 16 << 10;
+    /** Of a long one. */
+    private static final int MOST_ENTRIES = 8192;
+
+    private static final long MOST_BYTES = 1 << 20;
+    /** Long replays earn a byte in this time, and can save up a second's worth. */
+    private static final long NANOS_PER_LONG_BYTE = 60;
+
+    private static final long SAVING_NANOS = 1_000_000_000;
 
     private final Platform platform;
     private final Tail tail;
@@ -37,6 +47,8 @@ final class Replays {
     private final LongConsumer onFound = this::onFound;
     private long oldestEntry;
     private int missedCount;
+
+    private long longSpentUntilNanos = Long.MIN_VALUE;
 
     Replays(Platform platform, Tail tail, ShardFeeds[] shards, SubscriptionIndex index) {
         this.platform = platform;
@@ -79,15 +91,20 @@ final class Replays {
             return work;
         }
         sortMissed();
+        boolean takesAll = isShort() || affordsLong(Arrays.stream(missedBytes).sum());
+        if (!takesAll && missedCount > SHORT_ENTRIES) {
+            logs.stream().forEach(log -> shards[log].catchUp(subscription));
+            return work;
+        }
         SubscriptionIndex own = missedCount == 0 ? index : index.of(subscription);
         for (int i = 0; i < missedCount && !subscription.closed; i++) {
             int log = tail.logOf(missed[i]);
             if (!logs.get(log)) {
                 continue;
             }
-            Feed feed = new Feed(log, tail.readFrom(missed[i]));
+            Feed feed = new Feed(log, tail.readOnly(missed[i]));
             feed.advance(subscription.cursor);
-            if (missedBytes[log] > MOST_BYTES) {
+            if (!takesAll && missedBytes[log] > SHORT_BYTES) {
                 logs.clear(log);
                 shards[log].catchUp(subscription);
             } else {
@@ -101,6 +118,25 @@ final class Replays {
             shards[log].add(subscription);
         }
         return work;
+    }
+
+    private boolean isShort() {
+        for (long bytes : missedBytes) {
+            if (bytes > SHORT_BYTES) {
+                return false;
+            }
+        }
+        return missedCount <= SHORT_ENTRIES;
+    }
+
+    private boolean affordsLong(long bytes) {
+        long nowNanos = platform.nanos();
+        long untilNanos = Math.max(longSpentUntilNanos, nowNanos - SAVING_NANOS) + bytes * NANOS_PER_LONG_BYTE;
+        if (bytes > MOST_BYTES || untilNanos > nowNanos) {
+            return false;
+        }
+        longSpentUntilNanos = untilNanos;
+        return true;
     }
 
     /** Leaves only those logs in which the tail has the subscription's place. */

@@ -29,6 +29,9 @@ final class ShardFeeds {
     /** On top of twice what the live feed last took, so that catching up gains ground without making turns long. */
     private static final long CATCH_UP_BYTES_PER_STEP = 8 << 10;
 
+    /** For a feed that others have left nothing, so that a stream of later ones cannot starve it. */
+    private static final long LEAST_BYTES_PER_STEP = 1 << 10;
+
     /** Times the square of the feeds running, the wait for another. Latecomers then share one pass over the log. */
     private static final long OPENING_GAP_NANOS = 20_000_000;
 
@@ -131,13 +134,20 @@ final class ShardFeeds {
         return liveBytes;
     }
 
-    /** Returns the bytes read. Call it before {@link #step}, so that a feed which has had the same entries as the live one is seen to have caught up. */
+    /**
+     * Returns the bytes read. The feed that is nearest to the live one is served first, since with equal shares none of them might outrun
+     * it. Call it before {@link #step}, so that a feed which has had the same entries as the live one is seen to have caught up.
+     */
     long stepCatchUps() {
         long bytes = 0;
+        if (catchUps.size() > 1) {
+            catchUps.sort(Comparator.comparingLong(feed -> feed.stream.position()));
+        }
         for (int i = catchUps.size() - 1; i >= 0; i--) {
             Feed feed = catchUps.get(i);
             long before = feed.stream.position();
-            catchUpsHaveMore |= pump(feed, CATCH_UP_BYTES_PER_STEP + 2 * liveBytes);
+            catchUpsHaveMore |=
+                    pump(feed, Math.max(LEAST_BYTES_PER_STEP, CATCH_UP_BYTES_PER_STEP + 2 * liveBytes - bytes));
             bytes += feed.stream.position() - before;
             if (isFinished(feed)) {
                 catchUps.remove(i);

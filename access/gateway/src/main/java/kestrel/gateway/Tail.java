@@ -224,7 +224,12 @@ final class Tail {
 
     /** Reads the entry's log from just before it. */
     Reading readFrom(long entry) {
-        return new Reading(entry);
+        return new Reading(entry, search(directories[logOf(entry)], 1, entry));
+    }
+
+    /** Gives that entry and no other, which saves finding its place among them. */
+    Reading readOnly(long entry) {
+        return new Reading(entry, NONE);
     }
 
     private void mention(int bucket, long check) {
@@ -299,14 +304,18 @@ final class Tail {
     /** One log's entries from memory. A payload is valid until any reading gives the next. */
     final class Reading implements Backend.ShardStream {
         private final LongRing directory;
+        private final long firstEntry;
+        /** Of the next entry, unless only the first is wanted. */
         private long row;
+
         private long position;
         private int chain;
         private long stamp;
 
-        private Reading(long entry) {
+        private Reading(long entry, long row) {
+            this.row = row;
+            firstEntry = entry;
             directory = directories[logOf(entry)];
-            row = search(directory, 1, entry);
             position = ring.get(entry + POSITION_BEFORE);
             chain = high(ring.get(entry + CHAINS));
             stamp = ring.get(entry + STAMP_BEFORE);
@@ -321,11 +330,17 @@ final class Tail {
 
         @Override
         public @Nullable Decoder next() {
+            if (row == NONE) {
+                return position == ring.get(firstEntry + POSITION_BEFORE) ? read(firstEntry) : null;
+            }
             if (row == directory.end() || isOutrun()) {
                 return null;
             }
-            long entry = directory.get(row + 1);
             row += 2;
+            return read(directory.get(row - 1));
+        }
+
+        private Decoder read(long entry) {
             position = ring.get(entry + POSITION);
             chain = (int) ring.get(entry + CHAINS);
             stamp = ring.get(entry + STAMP);

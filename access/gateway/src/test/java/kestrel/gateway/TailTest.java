@@ -90,6 +90,20 @@ class TailTest {
     }
 
     @Test
+    void aBusyClientIsGivenOnlyItsOwnEntries() {
+        Checkpoint saved = leave(Accounts.range(1, 1));
+        long othersBytes = 0;
+        for (int id = 1; id <= 2000; id += 100) {
+            LongStream.range(id, id + 100)
+                    .forEach(each -> rig.venue.match(buy(1, each, (int) each % FakeVenue.SHARDS)));
+            othersBytes += othersTrade(1000);
+        }
+
+        assertThat(resume(saved, Accounts.range(1, 1)).of(Event.RESTING)).hasSize(2000);
+        assertThat(rig.gateways[1].resumingBytes()).isLessThan(othersBytes / 2);
+    }
+
+    @Test
     void oneThatHasMissedMuchReadsTheTailInOrder() {
         Checkpoint saved = leave(Accounts.all());
         othersTrade(5000);

@@ -106,7 +106,8 @@ public final class Chaos {
     private static Map<String, Scenario> scenarios() {
         Map<String, Scenario> all = new LinkedHashMap<>();
         all.put("random", new RandomMix());
-        all.put("overload", new Overload());
+        all.put("overload", new Overload(false));
+        all.put("surge", new Overload(true));
         all.put("lose-shard", new LostShard());
         all.put("lose-partition", new PartitionLoss());
         all.put("lose-zone", new ZoneLoss());

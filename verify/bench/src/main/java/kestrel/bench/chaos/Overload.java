@@ -11,6 +11,13 @@ final class Overload implements Scenario {
     /** Calm is back once no request has waited longer. */
     private static final Duration CALM_WAIT = Duration.ofMillis(20);
 
+    private final boolean forgivesBacklog;
+
+    /** @param forgivesBacklog whether senders give up what they could not even offer. Otherwise the recovery is mostly their own */
+    Overload(boolean forgivesBacklog) {
+        this.forgivesBacklog = forgivesBacklog;
+    }
+
     @Override
     public Map<Setting, Long> arrange(Settings settings, Scale scale) {
         settings.peakRate = settings.rate * scale.surge();
@@ -31,6 +38,9 @@ final class Overload implements Scenario {
         stage.injected("offering " + scale.surge() + " times the rate");
         stage.run.pass(scale.outage());
         long endNanos = System.nanoTime();
+        if (forgivesBacklog) {
+            load.forgiveBacklog();
+        }
         // One stall of the host can outlast a short surge.
         stage.expect("a result since the surge began", () -> load.results() > resultsBefore);
         stage.run.figure("surge_results_per_second", (long)

@@ -154,6 +154,11 @@ public final class Load implements Generators {
         forEach(sender -> sender.timetable().changePace(nanos, pace));
     }
 
+    /** From now on, messages come at the plan's rate, as if none were overdue. */
+    public void forgiveBacklog() {
+        forEach(Sender::forgiveBacklog);
+    }
+
     /** Has the senders note what these accounts' requests go through from now on. The supplier fetches that. */
     public Supplier<WaitStatistics> follow(LongPredicate accounts) {
         return follow(accounts, _ -> true);

@@ -127,6 +127,11 @@ final class Sender implements Agent, ReportListener {
         return Objects.requireNonNull(timetable);
     }
 
+    /** What is overdue and unsent is not made up for. What the clients have taken stays theirs to send. */
+    void forgiveBacklog() {
+        timetable().resume(stock.dueNanos(), System.nanoTime());
+    }
+
     boolean isBehindBy(Duration time) {
         return dueNanos() < System.nanoTime() - time.toNanos() || retries.next() != null;
     }

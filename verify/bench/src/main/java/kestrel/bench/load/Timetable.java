@@ -32,6 +32,13 @@ public final class Timetable {
         coming.add(last);
     }
 
+    /** Goes on at the usual rate from this message, however overdue it is. */
+    void resume(long trafficNanos, long nanos) {
+        coming.clear();
+        current = new Stretch(nanos, trafficNanos, 1);
+        last = current;
+    }
+
     /** The traffic's times never go back. */
     public long nanosOf(long trafficNanos) {
         while (!coming.isEmpty() && coming.getFirst().trafficFromNanos <= trafficNanos) {

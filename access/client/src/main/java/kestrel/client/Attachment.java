@@ -168,7 +168,7 @@ final class Attachment {
         progressed = true;
         switch (reply.status()) {
             case ATTACHED -> {
-                attaching = false;
+                attaching = false; Trace.at("att");
                 known = true;
                 shortSession = reply.shortSession();
                 if (highestAtStart < 0) {
@@ -202,6 +202,7 @@ final class Attachment {
             progressNanos = nowNanos;
         }
         boolean stalled = nowNanos - progressNanos > (attaching ? STALL_NANOS : patienceNanos);
+        if (stalled) Trace.why("stall"+attaching);
         if (stalled && !attaching) {
             patienceNanos *= 2;
         }

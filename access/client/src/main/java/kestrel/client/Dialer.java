@@ -318,7 +318,7 @@ final class Dialer {
         /** As a candidate, it is not meant to take the session unless the gateway in use is in trouble. */
         boolean isForStandby;
 
-        int impairment;
+        int impairment; int fresh;
         boolean silent;
 
         /** The gateway's wish for the time between a client's pings. */
@@ -354,6 +354,8 @@ final class Dialer {
             if (!isHungUp) {
                 connection = network.connect(address(), this);
                 isLoggingOn = true;
+            Trace.at("dial");
+            if (System.getenv("L3WHY")!=null) Trace.why("dial "+(current==null?(candidates.isEmpty()?"none":"second"):current.silent?"silent":current.impairment>0?"imp"+current.impairment:"home"));
             }
             return isLoggingOn;
         }
@@ -503,6 +505,7 @@ final class Dialer {
         @Override
         public void onOpen(Connection opened) {
             opened.limitFrames(Frames.MAX_GATEWAY_BYTES);
+            Trace.at("open");
             if (current == null) {
                 // The logon may queue behind a crowd's, which would only get slower if each of them dialled again.
                 dialNanos = Math.max(dialNanos, platform.nanos() + lostPaceNanos / 4);
@@ -520,6 +523,7 @@ final class Dialer {
                 return;
             }
             lastProblem = "gateway " + address() + ": " + cause;
+            if (current == this) {Trace.at("lost"); if (Trace.kill==0) Trace.why(cause);} else {Trace.at("fail"); if (System.getenv("L3WHY")!=null) Trace.why("cand "+cause);}
             failed.set(index);
             if (current == this) {
                 aimAwayFrom(this);
@@ -560,7 +564,7 @@ final class Dialer {
                     owner.onFunds(in.count(), in);
                 } else {
                     onTraffic();
-                    owner.onReports(in);
+                    if (fresh>0){fresh--;Trace.at("rep");} owner.onReports(in);
                 }
             } catch (MalformedException e) {
                 // Some of the frame's reports may have been told, so resuming could repeat them.
@@ -592,6 +596,7 @@ final class Dialer {
                 case GatewayMessage.Status status
                 when current == this -> {
                     if (lostNanos != NEVER) {
+                        Trace.at("sub");
                         longestOutageNanos = Math.max(longestOutageNanos, platform.nanos() - lostNanos);
                         lostNanos = NEVER;
                     }
@@ -668,6 +673,8 @@ final class Dialer {
         }
 
         private void takeOver(int level) {
+            Trace.at("wel");
+            if (current != null) Trace.why(current.silent?"silent":current.impairment>0?"imp"+current.impairment:"home");
             if (current != null) {
                 if (current.silent) {
                     // How long that silence lasts will not be heard, and it may be this host's own noise.
@@ -685,7 +692,7 @@ final class Dialer {
             connections++;
             homing.onConnected(index == HOME, platform.nanos());
             setImpairment(level);
-            owner.onConnected();
+            Trace.at("hung"); owner.onConnected(); Trace.at("connd"); fresh=3;
         }
 
         private boolean isBetterThan(Line other, int level) {

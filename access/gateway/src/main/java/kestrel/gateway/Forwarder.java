@@ -157,7 +157,7 @@ final class Forwarder implements Backend.Listener {
         private void applyPressure() {
             boolean waits = isHeld || pausedBy != 0;
             var _ = (hasTimers && waits) ? unread.add(this) : unread.remove(this);
-            caller.onBackPressure(waits);
+            if (waits) ShardFeeds.T[4]++; caller.onBackPressure(waits);
         }
 
         private void tellCalled(Call call) {

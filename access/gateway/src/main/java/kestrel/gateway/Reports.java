@@ -64,7 +64,7 @@ final class Reports implements Agent {
     private final Replays replays;
     private final SubscriptionStarts starts;
     final CursorHorizon horizon;
-    private boolean untidy;
+    private boolean untidy; long traceAt, traced;
     private long tidyNanos;
     private int nextBacklog;
     private int nextCatchUp;
@@ -175,7 +175,7 @@ final class Reports implements Agent {
         if (!router.crowded.isEmpty()) {
             router.crowded.removeIf(key -> !giveTurns(key, router.nowNanos));
         }
-        tail.trim(nowNanos);
+        tail.trim(nowNanos); ShardFeeds.T[5]++; if (nowNanos>traceAt) { traceAt=nowNanos+500_000_000; if (ShardFeeds.T[0]+ShardFeeds.T[4]>0||resumingBytes>traced) System.err.println("GW "+nowNanos/100_000_000+Arrays.toString(ShardFeeds.T).replace(" ","")+(resumingBytes-traced)/1000000+"M"); traced=resumingBytes; Arrays.fill(ShardFeeds.T,0);}
         long due = stepResuming(nowNanos);
         due = Math.min(due, stepShards(nowNanos));
         due = router.crowded.isEmpty() ? due : Math.min(due, nowNanos + TURN_NANOS);

@@ -14,6 +14,7 @@ import kestrel.protocol.client.ReportCursor;
  * read the {@link Tail} if it reaches back far enough, and otherwise the shard's log.
  */
 final class ShardFeeds {
+    static final long[] T=new long[6];
     /** Of each kind. */
     static final int MAX_CATCH_UP_FEEDS = 4;
 
@@ -108,7 +109,7 @@ final class ShardFeeds {
 
     void catchUp(Subscription subscription) {
         var _ = notePresent(subscription);
-        arrived.add(subscription);
+        arrived.add(subscription); T[0]++;
     }
 
     /** Gives a subscription the next entry of a feed that is at its place. Returns false if it was closed or set aside meanwhile. */
@@ -158,6 +159,7 @@ final class ShardFeeds {
     }
 
     long step(long nowNanos) {
+        T[3]=Math.max(T[3],waiting.size());
         long livePosition = live.stream.position();
         boolean more = pump(live, LIVE_BYTES_PER_STEP) || catchUpsHaveMore;
         catchUpsHaveMore = false;
@@ -331,7 +333,7 @@ final class ShardFeeds {
             }
             openedNanos = fromTail ? openedNanos : nowNanos;
             nearest = new Feed(shard, fromTail ? tail.readFrom(kept) : backend.openAt(shard, position, chain));
-            catchUps.add(nearest);
+            catchUps.add(nearest); T[fromTail?1:2]++;
         }
         nearest.join(subscription);
         return true;

@@ -38,6 +38,7 @@ public final class Bench {
             }
             if (settings.killGateway) {
                 run.measure(time, () -> killGateway(target));
+                kestrel.client.Trace.dump();
                 return run.finish();
             }
             if (!settings.stages) {
@@ -62,6 +63,8 @@ public final class Bench {
             throw new CommandException("--kill-gateway needs " + name + " to run on this machine");
         }
         Progress.say("killing " + name);
+        kestrel.client.Trace.kill=System.nanoTime();
         target.processes().kill(List.of(name));
+        kestrel.client.Trace.at("gone");
     }
 }

@@ -281,7 +281,7 @@ final class PrivateStream {
 
         private void moveOn() {
             if (line == this) {
-                line = null;
+                line = null; if (System.getenv("L3WHY")!=null) kestrel.client.Trace.why("ws "+ready+" "+problem.replaceAll("127.0.0.1:[0-9]+","").replace("io.netty.handler.codec.http.websocketx.",""));
                 channel.unsafe().close(channel.voidPromise());
                 lostNanos = ready ? System.nanoTime() : lostNanos;
                 // After a loss any other gateway is tried, so that one neighbour does not get the whole crowd.

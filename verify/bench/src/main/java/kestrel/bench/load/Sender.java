@@ -337,7 +337,7 @@ final class Sender implements Agent, ReportListener {
 
     private void onOwn(Report report, long flight, long nowNanos) {
         switch (report.event) {
-            case ACCEPTED -> meter.accepted(flight, nowNanos);
+            case ACCEPTED -> { meter.accepted(flight, nowNanos); if (Flight.is(flight, Flight.MEASURED) && nowNanos-Flight.intendedNanos(flight)>1.2e9) kestrel.client.Trace.slow("a",report.account,0); }
             case REFUSED -> {
                 meter.refused(flight, nowNanos);
                 for (int i = 0; i < hardships.size(); i++) {
@@ -354,7 +354,7 @@ final class Sender implements Agent, ReportListener {
                 throw new IllegalStateException("no request has the event " + report.event);
             case RESTING, WAITING, FILL, DONE -> {
                 if (report.firstResult) {
-                    results++;
+                    results++; if (Flight.is(flight, Flight.MEASURED) && nowNanos-Flight.intendedNanos(flight)>1.2e9) kestrel.client.Trace.slow("r",report.account,report.shard);
                     meter.result(flight, report.pair, nowNanos);
                     for (int i = 0; i < hardships.size() && Flight.is(flight, Flight.MEASURED); i++) {
                         hardships.get(i).result(report.account, report.pair, nowNanos - Flight.intendedNanos(flight));

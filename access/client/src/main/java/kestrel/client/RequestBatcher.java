@@ -54,6 +54,6 @@ final class RequestBatcher {
             sinceNanos = nowNanos;
             requests = 0;
         }
-        dueNanos = nowNanos + gapNanos;
+        dueNanos = nowNanos + (long) (kestrel.platform.Knobs.GATHER * gapNanos);
     }
 }

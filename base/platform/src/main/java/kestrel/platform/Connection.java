@@ -11,6 +11,11 @@ public interface Connection {
     /** Sends what is queued now, ahead of the rest of the turn's work, unless the link's pace holds it back. */
     void flush();
 
+    /** How long its {@link Pacer} keeps writes apart while the connection is busy, or zero if none is ever held back. */
+    default long paceNanos() {
+        return 0;
+    }
+
     /** Bytes that the peer's slowness keeps queued here. The sender must bound them. */
     long unsentBytes();
 

@@ -58,7 +58,7 @@ public final class Pacer {
     }
 
     /** Counts a write, and returns when the link may have its next. */
-    public long onWrite(long nowNanos, long leastGapNanos) {
+    public long onWrite(long nowNanos, long leastGapNanos, long wasDueNanos) {
         spentNanos += leastGapNanos;
         if (nowNanos - reviewedAtNanos >= REVIEW_NANOS) {
             double load = spentNanos / (affordedLinks(nowNanos - reviewedAtNanos) * (nowNanos - reviewedAtNanos));
@@ -67,7 +67,12 @@ public final class Pacer {
             reviewedAtNanos = nowNanos;
             spentNanos = 0;
         }
-        return nowNanos + (long) (leastGapNanos * stretch);
+        long gap = gapNanos(leastGapNanos);
+        return Math.min(nowNanos, Math.max(wasDueNanos, nowNanos - (long) (Knobs.SLACK * gap))) + gap;
+    }
+
+    public long gapNanos(long leastGapNanos) {
+        return (long) (leastGapNanos * stretch);
     }
 
     private double affordedLinks(long sinceReviewNanos) {

@@ -140,6 +140,11 @@ final class SocketConnection extends ChannelInboundHandlerAdapter implements Con
     }
 
     @Override
+    public long paceNanos() {
+        return network.pacer().gapNanos(leastGapNanos);
+    }
+
+    @Override
     public long unsentBytes() {
         ChannelOutboundBuffer queued = state == State.OPEN ? socket().unsafe().outboundBuffer() : null;
         return (queued == null ? 0 : queued.totalPendingWriteBytes()) + (filling == null ? 0 : filling.readableBytes());
@@ -280,7 +285,7 @@ final class SocketConnection extends ChannelInboundHandlerAdapter implements Con
         if (++pacedWrites % WRITES_PER_SAMPLE == 0) {
             leastGapNanos = Math.min(leastGapNanos, Pacer.leastGapNanos(Transport.roundTripNanos(socket())));
         }
-        dueNanos = network.pacer().onWrite(loop.nanos(), leastGapNanos);
+        dueNanos = network.pacer().onWrite(loop.nanos(), leastGapNanos, dueNanos);
     }
 
     private Channel socket() {

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.function.Supplier;
 import kestrel.platform.Connection;
+import kestrel.platform.Knobs;
 import org.jspecify.annotations.Nullable;
 
 /** One end of a connection, with the packets that it has sent and that have yet to arrive. */
@@ -55,6 +56,7 @@ final class SimConnection implements Connection {
     private long lastArrivalNanos;
     private long dueNanos;
     private boolean heldBack;
+    double qb, qt; String key;
 
     SimConnection(World world, SimProcess process, Supplier<Listener> listeners) {
         this.world = world;
@@ -76,6 +78,7 @@ final class SimConnection implements Connection {
             process.flushLater(this);
         }
         queued.add(frame);
+        qb += length; qt += (double) length * world.nanos();
         unreadByPeerBytes += frame.length;
     }
 
@@ -101,11 +104,15 @@ final class SimConnection implements Connection {
             return;
         }
         if (network.leastGapNanos() > 0) {
-            dueNanos = process.pacer.onWrite(world.nanos(), network.leastGapNanos());
+            dueNanos = process.pacer.onWrite(world.nanos(), network.leastGapNanos(), dueNanos);
         }
         host().packets().sendTo(Objects.requireNonNull(peer).host().packets());
+        if (key == null) key = host().name() + ">" + peer.host().name();
+        double[] h = Packets.HOLDS.computeIfAbsent(key, _ -> new double[3]);
+        h[0]++; h[1] += qb; h[2] += qb * world.nanos() - qt; qb = 0; qt = 0;
         long arrivalNanos = nextArrivalNanos();
         for (byte[] frame : queued) {
+            if (!host().name().startsWith("client") && !peer.host().name().startsWith("client")) Packets.FRAMES[frame[4] & 255]++;
             world.witness(Arrays.hashCode(frame));
             arrivalNanos = Math.max(arrivalNanos, network.passedAtNanos(host(), peer.host(), frame.length));
             lastArrivalNanos = arrivalNanos;
@@ -115,6 +122,11 @@ final class SimConnection implements Connection {
             }
         }
         queued.clear();
+    }
+
+    @Override
+    public long paceNanos() {
+        return Knobs.FIXED > 0 ? network.leastGapNanos() : process.pacer.gapNanos(network.leastGapNanos());
     }
 
     @Override

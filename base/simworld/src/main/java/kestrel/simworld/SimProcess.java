@@ -27,7 +27,7 @@ final class SimProcess implements Platform, Network {
     private static final long LOOK_GAP_NANOS = 100_000_000;
 
     /** Simulated work takes no time, so it counts as fully loaded. */
-    final Pacer pacer = new Pacer(this::nanos);
+    final Pacer pacer = new Pacer(() -> Boolean.getBoolean("light") ? 0 : nanos());
 
     private final World world;
     private final Host host;

@@ -22,6 +22,7 @@ import org.jspecify.annotations.Nullable;
 public final class Log {
     public static final int MAX_ENTRY_BYTES = 1 << 30;
 
+    public static long APPENDS;
     private final Segments segments;
     private final LogOptions options;
     private final Worker writeWorker;
@@ -202,6 +203,7 @@ public final class Log {
 
     /** Appends what remains in {@code payload}, without consuming it. */
     public void append(long stamp, Decoder payload) {
+        APPENDS++;
         int needed = payload.remaining() + Block.MAX_OVERHEAD + Long.BYTES;
         Invariant.check(needed <= MAX_ENTRY_BYTES, "an entry fits the log");
         boolean newSegment = options.startsSegment(openSegments.getLast().position(), end);

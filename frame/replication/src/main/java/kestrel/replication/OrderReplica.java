@@ -64,7 +64,7 @@ public final class OrderReplica extends Replica<Orderer> {
 
     @Override
     long workAsLeader(Orderer orderer, long nowNanos) {
-        return orderer.sendReceipts(nowNanos);
+        return Math.min(orderer.sendReceipts(nowNanos), orderer.orderAt > nowNanos ? orderer.orderAt : Long.MAX_VALUE);
     }
 
     @Override

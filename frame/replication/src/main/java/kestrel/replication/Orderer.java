@@ -84,6 +84,7 @@ final class Orderer implements LogAuthor {
     private OrderReceipt told = OrderReceipt.NONE;
 
     private long receiptsAt;
+    long orderAt;
     private Wiring wiring;
     /** The cursors as of a position of this log, which become the pins when that commits. */
     private List<Cursor> sample = List.of();
@@ -120,7 +121,7 @@ final class Orderer implements LogAuthor {
         if (machine.sources() == 0) {
             takeHandovers();
         }
-        while (log.log.end() - start < BYTES_PER_TURN && log.log.end() - log.commit() < MAX_UNCOMMITTED_BYTES) {
+        while (nowNanos >= orderAt && log.log.end() - start < BYTES_PER_TURN && log.log.end() - log.commit() < MAX_UNCOMMITTED_BYTES) {
             int source = earliest();
             if (source < 0 || awaitsBacklog()) {
                 break;
@@ -132,6 +133,9 @@ final class Orderer implements LogAuthor {
         }
         if (log.log.end() != start) {
             mark();
+            if (log.log.end() - start < BYTES_PER_TURN) {
+                orderAt = nowNanos + (long) (kestrel.platform.Knobs.ORDER * leader.paceNanos());
+            }
         }
         while (!uncommitted.isEmpty() && uncommitted.getFirst().end <= log.commit()) {
             committed = uncommitted.removeFirst();
@@ -182,7 +186,7 @@ final class Orderer implements LogAuthor {
             }
         }
         told = latest;
-        receiptsAt = nowNanos + RECEIPT_GAP_NANOS;
+        receiptsAt = nowNanos + (long) (kestrel.platform.Knobs.RECEIPT * RECEIPT_GAP_NANOS);
         return Agent.IDLE;
     }
 

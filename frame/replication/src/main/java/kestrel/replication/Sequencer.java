@@ -439,7 +439,7 @@ final class Sequencer implements LogAuthor {
         if (Math.max(requestBytes, decidedBytes) >= FULL_BATCH_BYTES) {
             return 0;
         }
-        long earliest = sealedAt + Math.max(leader.batchSpacingNanos(), thrift.sealGapNanos(requestBytes));
+        long earliest = sealedAt + Math.max((long) (kestrel.platform.Knobs.SEAL * leader.paceNanos()), Math.max(leader.batchSpacingNanos(), thrift.sealGapNanos(requestBytes)));
         boolean sealing = lastStamp > log.lastStamp();
         if (awaited || floor > lastStamp || (!sealing && leader.needsEntry())) {
             // A batch sealed during a sync would only wait for the next one, and cost everyone a packet more.

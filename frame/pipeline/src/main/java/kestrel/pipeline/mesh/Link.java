@@ -112,6 +112,11 @@ public final class Link {
         return framesHeard;
     }
 
+    /** See {@link Connection#paceNanos}. */
+    public long paceNanos() {
+        return connection == null ? 0 : connection.paceNanos();
+    }
+
     public long unsentBytes() {
         return connection == null ? 0 : connection.unsentBytes();
     }

@@ -156,7 +156,7 @@ public record Wiring(ClusterSpec spec, Venue venue) {
     public List<Input> feedback(int partition, boolean whole) {
         List<List<String>> copies = laneCopies(partition);
         long perPace = spec.isSpread() ? 2 : FEW_SUPPLIERS;
-        long pace = spec.tuning().nanos(Setting.FEEDBACK_PACE_US) * Math.max(1, supplierCount(copies) / perPace);
+        long pace = (long) (kestrel.platform.Knobs.FEEDBACK * spec.tuning().nanos(Setting.FEEDBACK_PACE_US)) * Math.max(1, supplierCount(copies) / perPace);
         long slow = spec.tuning().nanos(Setting.SETTLEMENT_PACE_US);
         long progress = partitions() > 1 ? pace : StreamSpec.TIP_NANOS;
         List<Input> inputs = new ArrayList<>();

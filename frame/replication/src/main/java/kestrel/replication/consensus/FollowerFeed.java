@@ -86,6 +86,10 @@ final class FollowerFeed {
         return mayStop;
     }
 
+    long paceNanos() {
+        return link.paceNanos();
+    }
+
     boolean isConnected() {
         return link.isOpen();
     }

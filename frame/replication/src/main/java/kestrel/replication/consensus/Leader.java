@@ -69,6 +69,10 @@ public final class Leader {
         return lag.nanos() > limitNanos ? group.timeoutNanos : 0;
     }
 
+    public long paceNanos() {
+        return Math.max(feeds[0].paceNanos(), feeds[1].paceNanos());
+    }
+
     boolean hasNoEntry() {
         return log.log.end() == termStart;
     }

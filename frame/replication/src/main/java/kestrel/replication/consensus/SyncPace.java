@@ -28,7 +28,7 @@ final class SyncPace {
     /** Whether no request waits for this follower. */
     boolean isAtLeisure() {
         Source source = host.source(service);
-        return sharesHost && (source == null || !host.isAwaited(source));
+        return (sharesHost || kestrel.platform.Knobs.LEISURE > 0) && (source == null || !host.isAwaited(source));
     }
 
     /** Returns when it must be called again. */
@@ -36,7 +36,7 @@ final class SyncPace {
         if (log.durable() == log.end()) {
             return Agent.IDLE;
         }
-        if (!urgent && nowNanos < flushAt && log.end() - flushedEnd < MOST_GATHERED_BYTES && isAtLeisure()) {
+        if (!urgent && nowNanos < flushAt && log.end() - flushedEnd < MOST_GATHERED_BYTES && sharesHost && isAtLeisure()) {
             return flushAt;
         }
         if (log.end() != flushedEnd) {

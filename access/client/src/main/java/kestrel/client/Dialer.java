@@ -97,6 +97,8 @@ final class Dialer {
     private int standbyTries;
     /** After a crowd has lost its gateway, those that wait for nothing let the others go first. */
     private long yieldUntilNanos;
+    /** The pace of the gateway that was lost last, which tells how large a crowd lost it too. */
+    private long lostPaceNanos;
 
     private int lastDialled = -1;
     private int failures;
@@ -451,6 +453,10 @@ final class Dialer {
         @Override
         public void onOpen(Connection opened) {
             opened.limitFrames(Frames.MAX_GATEWAY_BYTES);
+            if (current == null) {
+                // The logon may queue behind a crowd's, which would only get slower if each of them dialled again.
+                dialNanos = Math.max(dialNanos, platform.nanos() + lostPaceNanos / 4);
+            }
             new ClientMessage.Logon(Frames.VERSION, keyId, secret, venueVersion, owner.history()).write(out.clear());
             opened.send(out.array(), 0, out.size());
         }
@@ -467,6 +473,7 @@ final class Dialer {
             failed.set(index);
             if (current == this) {
                 aimAwayFrom(this);
+                lostPaceNanos = paceNanos;
                 yieldUntilNanos = platform.nanos()
                         + (paceNanos < CROWD_PACE_NANOS ? 0 : platform.random().nextLong(paceNanos / QUICKER));
                 candidates.stream().filter(line -> line.isForStandby).toList().forEach(Line::hangUp);

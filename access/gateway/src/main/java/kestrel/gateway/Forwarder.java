@@ -1,5 +1,6 @@
 package kestrel.gateway;
 
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -33,6 +34,14 @@ final class Forwarder implements Backend.Listener {
     /** A hold pauses so many of a key's connections at once. Of a larger crowd it pauses only those that send meanwhile. */
     static final int FEW_ROUTES = 64;
 
+    /** A caller that sent anything this long before a leader's last reply, or later, may be waiting for that leader. */
+    private static final long UNANSWERED_NANOS = 100_000_000;
+
+    /** So many of the other callers are told of a new leader in each such time. Each then attaches again. */
+    static final int TOLD_AT_ONCE = 64;
+
+    private static final long TELLING_GAP_NANOS = 2_000_000;
+
     /** One caller's way to funds. */
     final class Route {
         private final long id = ++lastId;
@@ -50,6 +59,10 @@ final class Forwarder implements Backend.Listener {
         /** Those whose links have no room for it. */
         private long pausedBy;
 
+        /** Those with a new leader, of which it has yet to be told. */
+        private long untoldLeaders;
+
+        private long forwardedNanos = Long.MIN_VALUE;
         private byte[] envelope = {};
         private long envelopeVersion = -1;
         private boolean isHeld;
@@ -107,7 +120,17 @@ final class Forwarder implements Backend.Listener {
             if (burdens && !holds.isEmpty()) {
                 followHolds();
             }
+            forwardedNanos = turnNanos;
+            tellNewLeaders();
             return true;
+        }
+
+        private void tellNewLeaders() {
+            while (untoldLeaders != 0) {
+                int partition = Long.numberOfTrailingZeros(untoldLeaders);
+                untoldLeaders &= untoldLeaders - 1;
+                caller.onReattach(partition);
+            }
         }
 
         private void followHolds() {
@@ -152,6 +175,7 @@ final class Forwarder implements Backend.Listener {
                     keyTag, (_, others) -> others.remove(this) && others.isEmpty() ? null : others);
             tellCalled(new Call.Hangup());
             called = 0;
+            untoldLeaders = 0;
             paused.remove(this);
             unread.remove(this);
         }
@@ -178,11 +202,19 @@ final class Forwarder implements Backend.Listener {
     /** Until when each key or connection that a partition has asked to hold is not read, by {@link #holdOf}. */
     private final Long2LongHashMap holds = new Long2LongHashMap(Long.MIN_VALUE);
 
+    /** Those that wait for their turn to be told of a new leader. */
+    private final ArrayDeque<Route> untold = new ArrayDeque<>();
+
+    /** When each partition last replied. */
+    private final long[] repliedNanos = new long[Long.SIZE];
+
     private final LongHashSet newHolds = new LongHashSet();
     private final RequestRun check = new RequestRun();
     private final Decoder view = new Decoder();
     private final Encoder out = new Encoder();
     private long lastId;
+    private long turnNanos;
+    private long tellLeadersNanos = Long.MIN_VALUE;
     private long tellUnreadNanos = Long.MIN_VALUE;
 
     Forwarder(Backend backend, int partitions, Stopwatch stopwatch, long linksBytes) {
@@ -214,8 +246,15 @@ final class Forwarder implements Backend.Listener {
         return count;
     }
 
-    /** Lets callers go on once their holds have run out and the links have drained. Returns whether any must still wait. */
+    /**
+     * Lets callers go on once their holds have run out and the links have drained, and tells some of new leaders. Returns whether any
+     * must still wait.
+     */
     boolean resumeCallers(long nowNanos) {
+        turnNanos = nowNanos;
+        if (!untold.isEmpty() && nowNanos >= tellLeadersNanos) {
+            tellSomeOfNewLeaders();
+        }
         if (!holds.isEmpty() || !newHolds.isEmpty()) {
             tendHolds(nowNanos);
         }
@@ -223,7 +262,7 @@ final class Forwarder implements Backend.Listener {
             tellUnreadNanos = nowNanos + Call.Unread.REPEAT_NANOS;
             unread.forEach(route -> route.tellCalled(new Call.Unread()));
         }
-        return resumePaused() || !holds.isEmpty();
+        return resumePaused() || !holds.isEmpty() || !untold.isEmpty();
     }
 
     private void tendHolds(long nowNanos) {
@@ -292,6 +331,10 @@ final class Forwarder implements Backend.Listener {
 
     @Override
     public void onReply(int partition, Decoder message) {
+        // A member that has been replaced belongs to no partition.
+        if (partition >= 0) {
+            repliedNanos[partition] = turnNanos;
+        }
         long connection = message.varint();
         Route route = routes.get(connection);
         if (connection == KeyHold.NO_CONNECTION) {
@@ -309,12 +352,30 @@ final class Forwarder implements Backend.Listener {
         }
     }
 
+    /** Callers that may be waiting are told first, or they would wait behind the attaches of a whole crowd that is not. */
     @Override
     public void onLeader(int partition) {
         // A partition that is being added has a leader before clients are told of it.
         if (partition >= partitions) {
             return;
         }
-        List.copyOf(routes.values()).forEach(route -> route.caller.onReattach(partition));
+        long sinceNanos = repliedNanos[partition] - UNANSWERED_NANOS;
+        untold.clear();
+        for (Route route : List.copyOf(routes.values())) {
+            route.untoldLeaders |= 1L << partition;
+            if (route.hasTimers || route.forwardedNanos >= sinceNanos) {
+                route.tellNewLeaders();
+            } else {
+                untold.add(route);
+            }
+        }
+        tellSomeOfNewLeaders();
+    }
+
+    private void tellSomeOfNewLeaders() {
+        tellLeadersNanos = turnNanos + TELLING_GAP_NANOS;
+        for (int left = TOLD_AT_ONCE; left > 0 && !untold.isEmpty(); left--) {
+            untold.removeFirst().tellNewLeaders();
+        }
     }
 }

@@ -18,6 +18,9 @@ final class Crowd {
     /** For each client, the ids of the orders that it was told are resting. */
     final List<List<Long>> rested = new ArrayList<>();
 
+    /** The accounts of the orders that were accepted or rejected, in the order in which their clients heard. */
+    final List<Long> answered = new ArrayList<>();
+
     private final Host host;
 
     /** Returns once all are ready. */
@@ -36,6 +39,8 @@ final class Crowd {
                 clients.add(group.add(options.apply(account).accounts(Accounts.range(account, account)), report -> {
                     if (report.event == Event.RESTING) {
                         ids.add(report.clientOrderId);
+                    } else if (report.event == Event.ACCEPTED || report.event == Event.REJECTED) {
+                        answered.add(report.account);
                     }
                 }));
             }

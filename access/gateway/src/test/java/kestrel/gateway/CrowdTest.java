@@ -3,6 +3,7 @@ package kestrel.gateway;
 import static kestrel.gateway.Rig.buy;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -59,6 +60,83 @@ class CrowdTest {
         rig.await(() -> !crowd.rested.getLast().isEmpty());
 
         assertThat(crowd.moves()).isLessThan(SIZE / 3);
+    }
+
+    @Test
+    void afterALossNobodyDialsAgainWhileItsLogonWaitsBehindTheOthers() {
+        Address third = new Address("gateway-2", 1);
+        Gateway spare = rig.startGateway(third);
+        rig.run(50);
+        List<Address> all =
+                Stream.concat(Rig.ADDRESSES.stream(), Stream.of(third)).toList();
+        Crowd crowd = new Crowd(rig, 4 * SIZE, _ -> new ClientOptions(all, "trader", "secret"));
+        rig.run(2000);
+        IntStream.rangeClosed(1, 4 * SIZE).forEach(account -> crowd.buy(account, 1));
+
+        rig.gatewayHost(1).pause(Duration.ofSeconds(10));
+        rig.gatewayHost(0).kill();
+        rig.run(220);
+
+        assertThat(spare.connections()).as("only those that chose it first").isBetween(SIZE, 3 * SIZE);
+        rig.run(500);
+        assertThat(spare.connections())
+                .as("a logon that does not end is given up")
+                .isEqualTo(4 * SIZE);
+    }
+
+    @Test
+    void ofANewLeaderThoseThatWaitHearFirstAndAllHearSoon() {
+        Crowd crowd = onFirstGateway();
+        FakeBackend funds = rig.backends[0];
+        funds.fundsCut = true;
+        crowd.buy(SIZE / 2, 1);
+        rig.run(2);
+        int before = funds.forwarded;
+        funds.fundsCut = false;
+        funds.changeLeader();
+
+        rig.await(() -> !crowd.answered.isEmpty());
+        assertThat(funds.forwarded - before).isLessThan(SIZE / 2);
+        rig.run(100);
+        assertThat(funds.forwarded - before).as("attaches").isGreaterThanOrEqualTo(FakeVenue.PARTITIONS * SIZE);
+    }
+
+    @Test
+    void aCallerThatSendsBeforeItsTurnHearsOfTheNewLeaderAtOnce() {
+        Crowd crowd = onFirstGateway();
+        rig.backends[0].changeLeader();
+        rig.run(2);
+        IntStream.rangeClosed(1, SIZE).forEach(account -> crowd.buy(account, 1));
+        rig.run(10);
+
+        assertThat(crowd.answered).hasSize(SIZE);
+    }
+
+    @Test
+    void aBusyCrowdsAcknowledgementsWaitBrieflyForTheirResultsButNoRejectionDoes() {
+        Crowd crowd = onFirstGateway();
+        rig.backends[0].reportsHeld = true;
+        rig.backends[0].repliesHeld = true;
+        IntStream.rangeClosed(1, SIZE).forEach(account -> crowd.buy(SIZE + 1 - account, 1));
+        rig.run(5);
+        rig.backends[0].repliesHeld = false;
+        rig.await(() -> !crowd.answered.isEmpty());
+        rig.world.runFor(Duration.ofNanos(DeferredAnswers.WAIT_NANOS / 2));
+        assertThat(crowd.answered).hasSizeLessThan(SIZE / 10).contains(FakeVenue.POOR_ACCOUNT);
+
+        rig.world.runFor(Duration.ofNanos(DeferredAnswers.WAIT_NANOS));
+        assertThat(crowd.answered).hasSize(SIZE).doesNotHaveDuplicates();
+    }
+
+    @Test
+    void aQuietCrowdsAcknowledgementsDoNotWait() {
+        Crowd crowd = onFirstGateway();
+        rig.backends[0].reportsHeld = true;
+        for (int account = 1; account <= 100; account++) {
+            crowd.buy(account, 1);
+            rig.world.runFor(Duration.ofNanos(DeferredAnswers.WAIT_NANOS));
+            assertThat(crowd.answered).hasSize(account);
+        }
     }
 
     @Test

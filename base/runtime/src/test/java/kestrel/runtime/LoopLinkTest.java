@@ -86,6 +86,22 @@ class LoopLinkTest {
     }
 
     @Test
+    void whatTheOtherLoopHasYetToTakeCountsAsUnsent() {
+        for (int turns = 1; turns <= 5; turns++) {
+            client.send("ten bytes.");
+            turn(guest);
+            assertThat(client.connection().unsentBytes()).isEqualTo(10L * turns);
+        }
+        turn(host);
+        client.send("one");
+        turn(guest);
+        assertThat(client.connection().unsentBytes()).isBetween(3L, 43L);
+
+        settle();
+        assertThat(client.connection().unsentBytes()).isZero();
+    }
+
+    @Test
     void theEndOfTheLoopThatDialledClosesItsConnections() {
         guest.close();
         turn(host);

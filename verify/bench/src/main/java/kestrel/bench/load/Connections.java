@@ -42,6 +42,9 @@ final class Connections implements Agent {
             boolean openEnded,
             boolean isCrowd) {}
 
+    /** A thread that dialled thousands at once would reach their logons only after the gateways had given up on them. */
+    private static final int MOST_CONNECTING = 256;
+
     private final Plan plan;
     /** Each API's accounts. */
     private final List<AccountRange> ranges;
@@ -102,9 +105,22 @@ final class Connections implements Agent {
 
     /** The traders connect only now. */
     CompletableFuture<Void> whenReady() {
-        unconnected.forEach(trader -> traders.add(trader.get()));
-        all.addAll(0, traders);
-        return each(all, ApiClient::whenReady);
+        CompletableFuture<Void> ready = each(all, ApiClient::whenReady);
+        for (int i = 0; i < MOST_CONNECTING; i++) {
+            ready = CompletableFuture.allOf(ready, connectInTurn());
+        }
+        return ready;
+    }
+
+    /** Connects one trader after another, until none is left. */
+    private CompletableFuture<Void> connectInTurn() {
+        if (traders.size() == unconnected.size()) {
+            return CompletableFuture.completedFuture(null);
+        }
+        ApiClient trader = unconnected.get(traders.size()).get();
+        all.add(traders.size(), trader);
+        traders.add(trader);
+        return trader.whenReady().thenCompose(_ -> connectInTurn());
     }
 
     /** Completes once every event of the requests answered so far has been heard. */

@@ -86,10 +86,16 @@ public final class Client extends ClientCalls implements Agent {
     private @Nullable ClientException failure;
 
     public Client(Platform platform, ClientOptions options, ReportListener listener) {
-        this(platform, options, listener, new Listings(), () -> {});
+        this(platform, options, listener, new Listings(), new SharedGateways(), () -> {});
     }
 
-    Client(Platform platform, ClientOptions options, ReportListener listener, Listings listings, Runnable wake) {
+    Client(
+            Platform platform,
+            ClientOptions options,
+            ReportListener listener,
+            Listings listings,
+            SharedGateways gateways,
+            Runnable wake) {
         this.listings = listings;
         this.platform = platform;
         this.listener = listener;
@@ -103,7 +109,7 @@ public final class Client extends ClientCalls implements Agent {
         partitions = new Attachments(platform, options);
         attachments = partitions.all;
         outages = new PartitionOutages(attachments);
-        gateway = new Dialer(platform, options, listings, new Inbox());
+        gateway = new Dialer(platform, options, listings, gateways, new Inbox());
         calls = new Calls(platform, gateway, options, partition -> !ready || partitions.mayCall(partition), this::wake);
         syncs = new Syncs(gateway);
         valve = new ReportValve(gateway);

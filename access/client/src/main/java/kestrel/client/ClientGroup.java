@@ -24,7 +24,7 @@ public final class ClientGroup implements Agent {
         int place = UNTIMED;
 
         Member(ClientOptions options, ReportListener listener) {
-            client = new Client(platform, options, listener, listings, this::wake);
+            client = new Client(platform, options, listener, listings, gateways, this::wake);
         }
 
         long step(long nowNanos) {
@@ -46,6 +46,7 @@ public final class ClientGroup implements Agent {
 
     private final Platform platform;
     private final Listings listings = new Listings();
+    private final SharedGateways gateways = new SharedGateways();
     /** A binary heap. A deadline that moves later, as most do, is left where it is until it comes up. */
     private final List<Member> timed = new ArrayList<>();
 

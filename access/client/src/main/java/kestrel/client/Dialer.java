@@ -3,6 +3,7 @@ package kestrel.client;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Objects;
 import kestrel.platform.Address;
 import kestrel.platform.Agent;
 import kestrel.platform.Connection;
@@ -81,6 +82,7 @@ final class Dialer {
     private final int nearGateways;
 
     private final Listings listings;
+    private final SharedGateways shared;
     private final String keyId;
     private final String secret;
     private final long silenceNanos;
@@ -116,7 +118,8 @@ final class Dialer {
     private @Nullable String fullness;
     private boolean closed;
 
-    Dialer(Platform platform, ClientOptions options, Listings listings, Owner owner) {
+    Dialer(Platform platform, ClientOptions options, Listings listings, SharedGateways shared, Owner owner) {
+        this.shared = shared;
         this.listings = listings;
         this.platform = platform;
         network = options.network(platform);
@@ -170,13 +173,13 @@ final class Dialer {
     /** Does nothing between connections, since the owner starts afresh on each. */
     void send(Encoder frame) {
         if (current != null) {
-            current.connection.send(frame.array(), 0, frame.size());
+            current.connection().send(frame.array(), 0, frame.size());
         }
     }
 
     void flush() {
         if (current != null) {
-            current.connection.flush();
+            current.connection().flush();
         }
     }
 
@@ -301,7 +304,12 @@ final class Dialer {
 
     private final class Line implements Connection.Listener {
         final int index;
-        final Connection connection;
+        private final SharedGateways.View view;
+        /** Null until its turn to dial has come. */
+        private @Nullable Connection connection;
+
+        private boolean isLoggingOn;
+        private boolean isHungUp;
         long startNanos;
         /** As a candidate, it is not meant to take the session unless the gateway in use is in trouble. */
         boolean isForStandby;
@@ -330,7 +338,31 @@ final class Dialer {
             this.index = index;
             startNanos = nowNanos;
             pingNanos = nowNanos;
-            connection = network.connect(address(), this);
+            view = shared.of(address());
+            boolean isForTrouble = current != null && current.trouble() > 0;
+            view.dialInTurn(() -> connect(isForTrouble));
+        }
+
+        private boolean connect(boolean isForTrouble) {
+            if (isForTrouble && current != null && current.trouble() == 0) {
+                hangUp();
+            }
+            if (!isHungUp) {
+                connection = network.connect(address(), this);
+                isLoggingOn = true;
+            }
+            return isLoggingOn;
+        }
+
+        private void endLogon() {
+            if (isLoggingOn) {
+                isLoggingOn = false;
+                view.endLogon();
+            }
+        }
+
+        Connection connection() {
+            return Objects.requireNonNull(connection);
         }
 
         Address address() {
@@ -347,6 +379,7 @@ final class Dialer {
             boolean isQuick = waiting && standby != null;
             if (heard) {
                 heard = false;
+                view.heardNanos = nowNanos;
                 detector.onHeard(nowNanos);
                 if (pingUnanswered) {
                     roundTripNanos = Math.clamp(nowNanos - pingNanos, 1, 2 * roundTripNanos);
@@ -374,7 +407,7 @@ final class Dialer {
                 impatientNanos = nowNanos >= impatientDue ? nowNanos : impatientNanos;
                 quietNanos = waiting ? Math.min(idleNanos, quietNanos * 2) : silenceNanos / 4;
             }
-            if (!silent && nowNanos >= pingNanos + answerNanos()) {
+            if (!silent && nowNanos >= answerDueNanos()) {
                 // Each silence doubles the next wait, so that an overloaded venue is not also stormed with logons.
                 patienceNanos = Math.max(silenceNanos, Math.min(MAX_PATIENCE_NANOS, patienceNanos * 2));
                 suspect(nowNanos);
@@ -384,7 +417,7 @@ final class Dialer {
                     suspect(nowNanos);
                 }
             }
-            long deadline = pingNanos + (silent ? hopelessNanos() : answerNanos());
+            long deadline = silent ? pingNanos + hopelessNanos() : answerDueNanos();
             if (nowNanos < deadline) {
                 return isQuick && !silent ? Math.min(deadline, detector.nextLookNanos()) : deadline;
             }
@@ -431,16 +464,24 @@ final class Dialer {
             heard = false;
             pingNanos = nowNanos;
             new ClientMessage.Ping().write(out.clear());
-            connection.send(out.array(), 0, out.size());
+            connection().send(out.array(), 0, out.size());
         }
 
-        /** A crowd takes long to move and burdens the next gateway, so a crowded gateway is given longer. */
-        private long answerNanos() {
-            return patienceNanos - silenceNanos / 4 + paceNanos / 2;
+        /**
+         * A crowd takes long to move and burdens the next gateway, so a crowded gateway is given longer. It is given longer still while
+         * the thread's other clients hear from it, since this answer may only be waiting behind theirs.
+         */
+        private long answerDueNanos() {
+            long sinceNanos = Math.clamp(view.heardNanos, pingNanos, pingNanos + 2 * view.paceNanos);
+            return sinceNanos + patienceNanos - silenceNanos / 4 + paceNanos / 2;
         }
 
         void hangUp() {
-            connection.close();
+            isHungUp = true;
+            if (connection != null) {
+                connection.close();
+            }
+            endLogon();
             if (current == this) {
                 current = null;
                 detector.forget();
@@ -549,6 +590,7 @@ final class Dialer {
                     fullness = null;
                     setImpairment(status.impairment());
                     paceNanos = status.paceMillis() * MILLI;
+                    view.paceNanos = paceNanos;
                     if (index == HOME) {
                         homing.onHomesPace(paceNanos);
                     }
@@ -590,6 +632,7 @@ final class Dialer {
                 throw new MalformedException("the first welcome has no listing");
             }
             isLoggedOn = true;
+            endLogon();
             logonNanos = platform.nanos() - startNanos;
             consider(welcome.impairment());
         }

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import kestrel.client.Client;
+import kestrel.client.ClientGroup;
 import kestrel.client.ClientOptions;
 import kestrel.platform.Address;
 import kestrel.protocol.client.Accounts;
@@ -85,8 +86,44 @@ class CrowdTest {
     }
 
     @Test
+    void theClientsOfAThreadHaveABoundedNumberOfLogonsUnderWayAtAGateway() {
+        rig.backends[0].repliesHeld = true;
+        rig.newHost().start(platform -> {
+            ClientGroup group = new ClientGroup(platform);
+            IntStream.range(0, SIZE).forEach(_ -> group.add(Rig.optionsFor(0), _ -> {}));
+            return group;
+        });
+        rig.await(() -> rig.gateways[0].connections() > 0);
+        int[] most = {0};
+        rig.await(() -> {
+            most[0] =
+                    Math.max(most[0], rig.gateways[0].connections() - rig.backends[0].forwarded / FakeVenue.PARTITIONS);
+            return rig.backends[0].forwarded >= FakeVenue.PARTITIONS * SIZE;
+        });
+
+        assertThat(most[0]).isLessThan(SIZE * 6 / 10);
+    }
+
+    @Test
+    void aGatewayThatAnswersSomeClientsOfAThreadIsNotYetSilentForTheOthers() {
+        Crowd crowd = onFirstGateway();
+        rig.world.network().stall(rig.gatewayHost(0), 0.5, Duration.ofMillis(600));
+        IntStream.rangeClosed(1, SIZE).forEach(account -> crowd.buy(account, 1));
+        rig.run(1000);
+        assertThat(crowd.moves()).isZero();
+
+        rig.world.network().stall(rig.gatewayHost(0), 0.5, Duration.ofSeconds(20));
+        IntStream.rangeClosed(1, SIZE).forEach(account -> crowd.buy(account, 2));
+        rig.run(1500);
+        assertThat(crowd.answered).as("those that it never answers have moved").hasSize(2 * SIZE);
+    }
+
+    @Test
     void ofANewLeaderThoseThatWaitHearFirstAndAllHearSoon() {
         Crowd crowd = onFirstGateway();
+        IntStream.rangeClosed(1, FakeVenue.PARTITIONS).forEach(account -> crowd.buy(account, 1));
+        rig.run(10);
+        crowd.answered.clear();
         FakeBackend funds = rig.backends[0];
         funds.fundsCut = true;
         crowd.buy(SIZE / 2, 1);

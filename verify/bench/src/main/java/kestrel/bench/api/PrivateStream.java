@@ -2,6 +2,7 @@ package kestrel.bench.api;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelException;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.handler.codec.http.DefaultHttpHeaders;
@@ -162,9 +163,16 @@ final class PrivateStream {
     }
 
     private void dial() {
-        if (!stopped) {
+        if (stopped) {
+            return;
+        }
+        try {
             line = new Line();
             watchSoon();
+        } catch (ChannelException e) {
+            // The process has no file left, until some other connection closes.
+            problem = address() + ": " + e.getMessage();
+            var _ = seat.loop().netty().schedule(this::dial, backOffMillis(), TimeUnit.MILLISECONDS);
         }
     }
 

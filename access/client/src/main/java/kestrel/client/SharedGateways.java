@@ -1,0 +1,52 @@
+package kestrel.client;
+
+import java.util.ArrayDeque;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.BooleanSupplier;
+import kestrel.platform.Address;
+
+/**
+ * What the clients of one thread know of each gateway together. A thread with thousands of clients can fall behind on its own sockets.
+ * If each client then took its gateway for silent and dialled another, the thread would fall further behind.
+ */
+final class SharedGateways {
+    /** To one gateway. More would lengthen the thread's turns and use up its files, and would get no client in sooner. */
+    static final int MOST_LOGONS = 256;
+
+    /** One gateway. */
+    static final class View {
+        /** When any of the clients last heard from it, and the pace that it last asked for. */
+        long heardNanos = Long.MIN_VALUE;
+
+        long paceNanos;
+
+        private final ArrayDeque<BooleanSupplier> queue = new ArrayDeque<>(0);
+        private int logons;
+
+        /** Runs {@code dial} now, or once its turn has come. If that returns true, {@link #endLogon} must follow. */
+        void dialInTurn(BooleanSupplier dial) {
+            queue.add(dial);
+            dialQueued();
+        }
+
+        void endLogon() {
+            logons--;
+            dialQueued();
+        }
+
+        private void dialQueued() {
+            while (logons < MOST_LOGONS && !queue.isEmpty()) {
+                if (queue.removeFirst().getAsBoolean()) {
+                    logons++;
+                }
+            }
+        }
+    }
+
+    private final Map<Address, View> views = new HashMap<>();
+
+    View of(Address gateway) {
+        return views.computeIfAbsent(gateway, _ -> new View());
+    }
+}

@@ -107,15 +107,14 @@ final class Replays {
     private void locate(Subscription subscription, BitSet logs) {
         Arrays.fill(firstEntries, Long.MAX_VALUE);
         oldestEntry = Long.MAX_VALUE;
+        tail.entriesAfter(logs, subscription.cursor, firstEntries);
         for (int log = logs.nextSetBit(0); log >= 0; log = logs.nextSetBit(log + 1)) {
-            long entry = tail.entryAfter(log, subscription.cursor);
-            if (entry == Tail.NONE) {
+            if (firstEntries[log] == Tail.NONE) {
+                firstEntries[log] = Long.MAX_VALUE;
                 logs.clear(log);
                 shards[log].catchUp(subscription);
-            } else {
-                firstEntries[log] = entry;
-                oldestEntry = Math.min(oldestEntry, entry);
             }
+            oldestEntry = Math.min(oldestEntry, firstEntries[log]);
         }
     }
 

@@ -36,7 +36,11 @@ final class SubscriptionStarts implements Agent {
         long resumedStamp = cursor.earliestStamp();
         if (resumedStamp != 0) {
             // Releases up to 0.4.0 gave out such cursors. The ledger has the fills since.
-            unset(cursor).forEach(shard -> cursor.startAt(shard, resumedStamp));
+            for (int shard = 0; shard < cursor.shards(); shard++) {
+                if (cursor.position(shard) == ReportCursor.UNSET) {
+                    cursor.startAt(shard, resumedStamp);
+                }
+            }
             onPlaced.accept(subscription, resumedStamp);
         } else if (!place(subscription, null)) {
             subscription.isStarting = true;

@@ -2,6 +2,7 @@ package kestrel.gateway;
 
 import java.util.ArrayDeque;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.function.LongConsumer;
 import java.util.stream.IntStream;
 import kestrel.protocol.Decoder;
@@ -144,8 +145,35 @@ final class Tail {
 
     /** The entry that follows the cursor, or {@link #NONE} if that is not kept, or the cursor is false. */
     long entryAfter(int log, ReportCursor cursor) {
+        return entryAt(log, cursor, search(directories[log], 0, cursor.position(log)));
+    }
+
+    /**
+     * Fills in {@link #entryAfter} for each of the logs. Nearly every step of a search misses the cache, so the searches take their
+     * steps together, and the misses overlap.
+     */
+    void entriesAfter(BitSet logs, ReportCursor cursor, long[] entries) {
+        long most = 0;
+        for (int log = logs.nextSetBit(0); log >= 0; log = logs.nextSetBit(log + 1)) {
+            entries[log] = directories[log].first();
+            most = Math.max(most, directories[log].end() - directories[log].first());
+        }
+        // Each ends at its last row that is not beyond the cursor.
+        for (long step = Long.highestOneBit(most); step > 1; step >>= 1) {
+            for (int log = logs.nextSetBit(0); log >= 0; log = logs.nextSetBit(log + 1)) {
+                long row = entries[log] + step;
+                if (row < directories[log].end()) {
+                    entries[log] += step & ~((cursor.position(log) - directories[log].get(row)) >> (Long.SIZE - 1));
+                }
+            }
+        }
+        for (int log = logs.nextSetBit(0); log >= 0; log = logs.nextSetBit(log + 1)) {
+            entries[log] = entryAt(log, cursor, entries[log]);
+        }
+    }
+
+    private long entryAt(int log, ReportCursor cursor, long row) {
         LongRing directory = directories[log];
-        long row = search(directory, 0, cursor.position(log));
         if (cursor.isInGap(log) || row == directory.end() || directory.get(row) != cursor.position(log)) {
             return NONE;
         }

@@ -108,14 +108,22 @@ class CrowdTest {
     void aGatewayThatAnswersSomeClientsOfAThreadIsNotYetSilentForTheOthers() {
         Crowd crowd = onFirstGateway();
         rig.world.network().stall(rig.gatewayHost(0), 0.5, Duration.ofMillis(600));
-        IntStream.rangeClosed(1, SIZE).forEach(account -> crowd.buy(account, 1));
-        rig.run(1000);
+        tradeForASecond(crowd, 0);
         assertThat(crowd.moves()).isZero();
 
         rig.world.network().stall(rig.gatewayHost(0), 0.5, Duration.ofSeconds(20));
-        IntStream.rangeClosed(1, SIZE).forEach(account -> crowd.buy(account, 2));
-        rig.run(1500);
-        assertThat(crowd.answered).as("those that it never answers have moved").hasSize(2 * SIZE);
+        tradeForASecond(crowd, 10);
+        rig.run(500);
+        assertThat(crowd.answered).as("those that it never answers have moved").hasSize(20 * SIZE);
+    }
+
+    private void tradeForASecond(Crowd crowd, int lastId) {
+        for (int id = lastId + 1; id <= lastId + 10; id++) {
+            for (int account = 1; account <= SIZE; account++) {
+                crowd.buy(account, id);
+            }
+            rig.run(100);
+        }
     }
 
     @Test

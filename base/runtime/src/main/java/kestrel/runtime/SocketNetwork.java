@@ -5,6 +5,7 @@ import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelException;
 import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelOption;
@@ -18,9 +19,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.management.ManagementFactory;
 import java.net.InetSocketAddress;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
@@ -32,7 +31,6 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import kestrel.platform.Address;
-import kestrel.platform.Agent;
 import kestrel.platform.Connection;
 import kestrel.platform.MemoryBudget;
 import kestrel.platform.Network;
@@ -48,11 +46,8 @@ final class SocketNetwork implements Network {
     /** A crowd's connections stay on the loop's own thread, which is quicker, while it has fewer sockets than this. */
     static final int FEW_SOCKETS = 96;
 
-    private static final int SOCKET_THREADS = Math.clamp(Runtime.getRuntime().availableProcessors() / 5, 1, 6);
     /** The kernel's queue must not overflow, since a client that it drops tries again only after a second. */
     private static final int ACCEPTS_PER_TURN = 128;
-    /** Each of a crowd's sockets costs the loop some 100 µs once it is read, so this bounds the turns while a crowd arrives. */
-    private static final int ADOPTIONS_PER_TURN = 24;
 
     private static final int ACCEPT_BACKLOG = 16_384;
     private static final int CONNECT_TIMEOUT_MILLIS = 3000;
@@ -73,23 +68,18 @@ final class SocketNetwork implements Network {
         ReferenceCountUtil.safeRelease(Unpooled.EMPTY_BUFFER);
     }
 
-    private record Arrival(Channel server, Channel channel, Acceptor acceptor) {}
-
     private final EventLoop loop;
     private final EventLoopGroup netty;
-    private final EventLoop.Options options;
     private final Transport transport;
-    private final List<SocketThread> socketThreads = new ArrayList<>();
+    private final CrowdSockets crowdSockets;
     private final PooledByteBufAllocator buffers =
             new PooledByteBufAllocator(true, 1, 1, PAGE_BYTES, MAX_ORDER, CACHED_BUFFERS, CACHED_BUFFERS, false);
     private final ReadBuffer reads = new ReadBuffer(READS_PER_TURN);
     private final FrameReader.Space space;
     private final Set<Channel> channels = new HashSet<>();
+    private final ChannelFutureListener forgetting = closed -> channels.remove(closed.channel());
     /** Of accepted sockets, oldest first. */
     private final SequencedSet<SocketConnection> handshakes = new LinkedHashSet<>();
-
-    /** A crowd's sockets that have been accepted and are not read yet. */
-    private final ArrayDeque<Arrival> arrivals = new ArrayDeque<>();
 
     private final int maxHandshakes;
     private final List<SocketConnection> unflushed = new ArrayList<>();
@@ -107,10 +97,10 @@ final class SocketNetwork implements Network {
     SocketNetwork(EventLoop loop, EventLoopGroup netty, EventLoop.Options options) {
         this.loop = loop;
         this.netty = netty;
-        this.options = options;
+        crowdSockets = new CrowdSockets(loop, options);
         transport = options.transport();
         resolver = new Resolver(loop, SocketNetwork::resolve);
-        maxHandshakes = Math.max(1, MemoryBudget.handshakes(loop.heapBytes()) / SOCKET_THREADS);
+        maxHandshakes = Math.max(1, MemoryBudget.handshakes(loop.heapBytes()) / CrowdSockets.THREADS);
         space = new FrameReader.Space(loop.heapBytes());
     }
 
@@ -178,26 +168,12 @@ final class SocketNetwork implements Network {
         adopt(channel, connection);
     }
 
+    boolean hasFewSockets() {
+        return channels.size() < FEW_SOCKETS;
+    }
+
     void endHandshake(SocketConnection connection) {
         handshakes.remove(connection);
-    }
-
-    private void adoptArrivals() {
-        for (int left = ADOPTIONS_PER_TURN; left > 0 && !arrivals.isEmpty(); left--) {
-            Arrival next = arrivals.removeFirst();
-            nextSocketThread().adopt(next.channel, next.acceptor.listeners.get(), next.acceptor.tls);
-            if (arrivals.size() == ACCEPT_BACKLOG - 1) {
-                next.server.config().setAutoRead(true);
-            }
-        }
-    }
-
-    private SocketThread nextSocketThread() {
-        if (socketThreads.size() < SOCKET_THREADS) {
-            socketThreads.add(new SocketThread(loop, "sockets-" + socketThreads.size(), options));
-        }
-        Collections.rotate(socketThreads, 1);
-        return socketThreads.getFirst();
     }
 
     private void listen(Address address, Acceptor acceptor) {
@@ -257,14 +233,10 @@ final class SocketNetwork implements Network {
      * sender may have been waiting for room.
      */
     long flush() {
-        adoptArrivals();
-        for (int i = 0; i < socketThreads.size(); i++) {
-            socketThreads.get(i).flush();
-        }
+        long dueNanos = crowdSockets.flush();
         for (int i = 0; i < linkChannels.size(); i++) {
             linkChannels.get(i).dispatch();
         }
-        long dueNanos = arrivals.isEmpty() ? Agent.IDLE : 0;
         int kept = 0;
         for (int i = 0; i < unflushed.size(); i++) {
             SocketConnection connection = unflushed.get(i);
@@ -286,8 +258,7 @@ final class SocketNetwork implements Network {
             link.close();
         }
         List.copyOf(channels).forEach(SocketNetwork::shut);
-        arrivals.forEach(arrival -> arrival.channel.unsafe().closeForcibly());
-        socketThreads.forEach(SocketThread::close);
+        crowdSockets.close();
         reads.release();
     }
 
@@ -355,10 +326,15 @@ final class SocketNetwork implements Network {
         register(channel);
     }
 
-    private void register(Channel channel) {
+    void register(Channel channel) {
         channels.add(channel);
-        var _ = channel.closeFuture().addListener(_ -> channels.remove(channel));
+        var _ = channel.closeFuture().addListener(forgetting);
         var _ = netty.register(channel);
+    }
+
+    private void forget(Channel channel) {
+        channels.remove(channel);
+        var _ = channel.closeFuture().removeListener(forgetting);
     }
 
     private final class Secured implements Network {
@@ -394,6 +370,8 @@ final class SocketNetwork implements Network {
         private final Supplier<Connection.Listener> listeners;
         private final @Nullable TlsContext tls;
         private final boolean crowd;
+        /** Whether a crowd has come, so that another thread accepts. */
+        private boolean isElsewhere;
 
         Acceptor(Supplier<Connection.Listener> listeners, @Nullable TlsContext tls, boolean crowd) {
             this.listeners = listeners;
@@ -409,9 +387,13 @@ final class SocketNetwork implements Network {
                 return;
             }
             try {
-                if (crowd && channels.size() >= FEW_SOCKETS) {
-                    arrivals.add(new Arrival(context.channel(), channel, this));
-                    context.channel().config().setAutoRead(arrivals.size() < ACCEPT_BACKLOG);
+                if (!isElsewhere && crowd && !hasFewSockets()) {
+                    isElsewhere = true;
+                    forget(context.channel());
+                    crowdSockets.acceptElsewhere(context.channel());
+                }
+                if (isElsewhere) {
+                    crowdSockets.add(new CrowdSockets.Arrival(context.channel(), channel, listeners, tls));
                 } else {
                     accept(channel, listeners.get(), tls);
                 }
@@ -426,7 +408,8 @@ final class SocketNetwork implements Network {
         public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
             loop.note("cannot accept a connection: " + describe(cause));
             var config = context.channel().config().setAutoRead(false);
-            var _ = netty.schedule(() -> config.setAutoRead(true), ACCEPT_RETRY_MILLIS, TimeUnit.MILLISECONDS);
+            var _ = context.executor()
+                    .schedule(() -> config.setAutoRead(true), ACCEPT_RETRY_MILLIS, TimeUnit.MILLISECONDS);
         }
     }
 }

@@ -51,6 +51,11 @@ final class SocketThread {
         outward.task(() -> away.sockets().accept(accepted, new Far(near), tls));
     }
 
+    /** Takes over a listening socket. */
+    void register(Channel server) {
+        away.post(() -> away.sockets().register(server));
+    }
+
     /** For the end of each turn at home. */
     void flush() {
         outward.dispatch();

@@ -48,6 +48,12 @@ public final class JvmOptions {
             -XX:PerMethodSpecTrapLimit=0
             """;
 
+    private static final String READY_FOR_A_CROWD = """
+            # The code that admits a client runs too seldom to count as hot, until thousands come from a gateway that has failed.
+            -XX:CompileCommand=quiet
+            -XX:CompileCommand=CompileThresholdScaling,kestrel.gateway.*::*,0.1
+            """;
+
     private static final String SERIAL_COLLECTOR = """
             # State lives for ever in large arrays, and little else is allocated. So large arrays go straight to the old
             # generation, and only a small young generation is ever collected.
@@ -92,7 +98,10 @@ public final class JvmOptions {
     private JvmOptions() {}
 
     static String of(Role role, List<ProcessSpec> members) {
-        return of(role) + (role == Role.FUNDS ? NO_SPECULATION : "") + (isOneOfMany(role, members) ? ONE_OF_MANY : "");
+        return of(role)
+                + (role == Role.FUNDS ? NO_SPECULATION : "")
+                + (role == Role.GATEWAY ? READY_FOR_A_CROWD : "")
+                + (isOneOfMany(role, members) ? ONE_OF_MANY : "");
     }
 
     /** Whether a process of this role puts off the optimising compiler. */

@@ -170,10 +170,11 @@ public final class ReportCursor {
 
     /** The earliest that it knows for any shard, or zero. */
     public long earliestStamp() {
-        return Arrays.stream(stamps, 0, shards())
-                .filter(stamp -> stamp != 0)
-                .min()
-                .orElse(0);
+        long earliest = 0;
+        for (int shard = 0; shard < shards(); shard++) {
+            earliest = earliest == 0 || (stamps[shard] != 0 && stamps[shard] < earliest) ? stamps[shard] : earliest;
+        }
+        return earliest;
     }
 
     private void requirePossibleStamp(int shard) {

@@ -280,6 +280,9 @@ final class Dialer {
     /** A logon takes two round trips. If it takes longer, the next gateway is tried beside it. */
     private void dialNext(long nowNanos) {
         dialNanos = nowNanos + 2 * silenceNanos;
+        if (current == null && candidates.stream().anyMatch(line -> line.isBehindCrowd(nowNanos))) {
+            return;
+        }
         for (int tries = 0; tries < gateways.size(); tries++) {
             int index = (lastDialled + 1 + tries) % gateways.size();
             if ((current == null || current.index != index)
@@ -367,6 +370,11 @@ final class Dialer {
 
         Address address() {
             return gateways.get(index);
+        }
+
+        /** Whether its gateway serves a crowd of this thread's clients, so that a slow logon only waits behind theirs. */
+        boolean isBehindCrowd(long nowNanos) {
+            return view.paceNanos >= CROWD_PACE_NANOS && view.heardNanos > nowNanos - silenceNanos;
         }
 
         int trouble() {
@@ -473,7 +481,7 @@ final class Dialer {
          */
         private long answerDueNanos() {
             long sinceNanos = Math.clamp(view.heardNanos, pingNanos, pingNanos + 2 * view.paceNanos);
-            return sinceNanos + patienceNanos - silenceNanos / 4 + paceNanos / 2;
+            return sinceNanos + patienceNanos - silenceNanos / 4 + Math.max(paceNanos, view.paceNanos) / 2;
         }
 
         void hangUp() {

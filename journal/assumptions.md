@@ -63,9 +63,9 @@ None of these was the running version. The JVM's flags and the collectors' names
 |---|---|---|
 | `ProcessEnds` | `PF_EXITING` is 4, and is set before memory is freed and sockets are closed | It holds. A wrong answer, as from a process id of another namespace, only drops links |
 | `BackgroundThreads` | A `SCHED_BATCH` thread does not displace the thread that wakes it | It holds. A thread inherits its creator's policy, so a chore must start no thread that requests wait for |
-| `Transport` | Every user may choose Reno | By default. `tcp_allowed_congestion_control` can forbid it, and the error is ignored |
-| `Transport` | Netty passes a raw option to `setsockopt`, and wraps a failure in `ChannelException` | It holds |
-| `Transport` | A socket that changes from BBR to Reno sends bursts at once | **Only in part.** BBR turns the socket's pacing on when the connection opens, and the change does not turn it off. Bursts are then spread by Reno's window and the round trip, and no longer by BBR's estimate. Choosing Reno before the handshake would end that; it was not timed |
+| `CongestionControl` | Every user may choose Reno | By default. `tcp_allowed_congestion_control` can forbid it, and the error is ignored |
+| `CongestionControl` | Netty passes a raw option to `setsockopt`, and wraps a failure in `ChannelException` | It holds |
+| `CongestionControl` | A socket that changes from BBR to Reno sends bursts at once | **Only in part.** BBR turns the socket's pacing on when the connection opens, and the change does not turn it off. Bursts are then spread by Reno's window and the round trip, and no longer by BBR's estimate. So Reno is now chosen before the handshake |
 | `OffloadPool`, `WorkBatch` | A piece passes to a helper and back without a race | The queue's release and acquire order the way there, and the piece's volatile holder the way back. `OffloadThreadRace` runs a partner's own hand-over under jcstress |
 | `LoaderThreads` | The loop sees all that the loading threads wrote | A parallel stream's end follows its tasks. They write different rows, and claim buckets atomically |
 | `ProcessorWatch` | Other threads see its two figures | Each is volatile, and has one writer |

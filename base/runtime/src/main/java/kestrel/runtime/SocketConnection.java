@@ -258,7 +258,7 @@ final class SocketConnection extends ChannelInboundHandlerAdapter implements Con
                 network.endHandshake(this);
                 long roundTripNanos = Transport.roundTripNanos(socket());
                 leastGapNanos = Pacer.leastGapNanos(roundTripNanos);
-                Transport.sendBurstsAtOnce(socket(), roundTripNanos);
+                CongestionControl.adjust(socket(), roundTripNanos);
                 listener.onOpen(this);
             }
         } catch (RuntimeException | Error e) {

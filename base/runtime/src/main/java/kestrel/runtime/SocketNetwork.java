@@ -210,6 +210,7 @@ final class SocketNetwork implements Network {
             throw cannotListen(address, new IOException("unknown host"));
         }
         Channel server = transport.newServerSocket();
+        CongestionControl.assumeNear(server);
         server.config().setOption(ChannelOption.SO_REUSEADDR, true);
         server.config().setOption(ChannelOption.SO_BACKLOG, ACCEPT_BACKLOG);
         // By default Netty takes an accept for a short read, and so stops after one connection a turn.
@@ -330,6 +331,7 @@ final class SocketNetwork implements Network {
             connection.lost(describe(e));
             return;
         }
+        CongestionControl.assumeNear(channel);
         adopt(channel, connection);
         var _ = channel.connect(remote).addListener(result -> {
             if (!result.isSuccess()) {

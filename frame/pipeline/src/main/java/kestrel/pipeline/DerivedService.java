@@ -37,8 +37,7 @@ import org.jspecify.annotations.Nullable;
  * One twin of a shard, the transfer lane or settlement: it merges its upstream logs, applies them, and appends the
  * output to its own log. After a restart it replays from its snapshot.
  */
-public final class DerivedService implements Agent, Source, Store.Owner<DerivedMachine> {
-    private static final int INPUT_BYTES_PER_TURN = 32 * 1024;
+public final class DerivedService implements Source, Store.Owner<DerivedMachine> {
     private static final int SPARE_SEGMENTS = 2;
 
     /** Longer than an election, or than partitions take to come up together. */
@@ -122,26 +121,29 @@ public final class DerivedService implements Agent, Source, Store.Owner<DerivedM
         store.delete();
     }
 
-    @Override
-    public long step(long nowNanos) {
-        return step(nowNanos, INPUT_BYTES_PER_TURN);
-    }
-
     /** Applies about {@code inputBytes} at most, and returns {@code nowNanos} if it got that far. */
     public long step(long nowNanos, long inputBytes) {
+        boolean hasMore = apply(inputBytes);
+        long deadline = tend(nowNanos);
+        return hasMore ? nowNanos : deadline;
+    }
+
+    /** The part of a step that clients wait for. Returns whether it could do more at once. {@link #tend} must follow in the same turn. */
+    public boolean apply(long inputBytes) {
         long before = appliedBytes();
         WorkBatch piece = nextPiece(inputBytes);
-        if (piece != null) {
-            piece.apply();
+        if (piece == null) {
+            return false;
         }
-        long deadline = tend(nowNanos);
-        return piece != null && (piece.inputBytes() > 0 || appliedBytes() - before >= inputBytes) ? nowNanos : deadline;
+        piece.apply();
+        Objects.requireNonNull(run).publish();
+        return piece.inputBytes() > 0 || appliedBytes() - before >= inputBytes;
     }
 
     /** As {@link #step}, but the crew applies the input, and a later turn publishes the output. */
     public long stepWith(OffloadPool crew, long nowNanos, long inputBytes) {
         if (run != null && run.piece.isLent()) {
-            return IDLE;
+            return Agent.IDLE;
         }
         // This comes first, since only a machine that has no input waiting can start a snapshot.
         long deadline = tend(nowNanos);
@@ -163,7 +165,7 @@ public final class DerivedService implements Agent, Source, Store.Owner<DerivedM
     }
 
     /** All of a turn's work but applying. */
-    private long tend(long nowNanos) {
+    public long tend(long nowNanos) {
         if (store.needsSnapshot() && store.isInDoubt()) {
             deadEnd.onDoubt();
         } else if (store.needsSnapshot()) {
@@ -171,7 +173,7 @@ public final class DerivedService implements Agent, Source, Store.Owner<DerivedM
         }
         if (run != null) {
             if (run.piece.isLent()) {
-                return IDLE;
+                return Agent.IDLE;
             }
             run.tend(nowNanos);
             // A snapshot would have to wait for the rest of the piece.
@@ -461,7 +463,7 @@ public final class DerivedService implements Agent, Source, Store.Owner<DerivedM
             }
         }
 
-        private void publish() {
+        void publish() {
             piece.moveOutputTo(output, noteTrades);
             WorkBatch.Failure failure = piece.failure();
             if (failure == null) {

@@ -36,6 +36,9 @@ final class ShardScheduler {
     private final boolean hasty;
     private final List<DerivedService> awaited = new ArrayList<>();
     private final List<DerivedService> standbys = new ArrayList<>();
+    /** Those awaited ones whose upkeep waits until their output has been sent. */
+    private final List<DerivedService> untended = new ArrayList<>();
+
     private @Nullable OffloadPool ofStandbys;
     private @Nullable OffloadPool helpers;
     private DerivedService[] services = {};
@@ -76,16 +79,25 @@ final class ShardScheduler {
                 deadline = Math.min(deadline, service.stepWith(helpers, nowNanos, LARGE_BYTES));
             } else {
                 long before = service.appliedBytes();
-                deadline = Math.min(deadline, service.step(nowNanos));
+                deadline = service.apply(LARGE_BYTES) ? nowNanos : deadline;
+                untended.add(service);
                 work += service.appliedBytes() == before ? 0 : service.lastWork();
             }
         }
         return helpers != null && helpers.start() ? Math.min(deadline, nowNanos + COLLECTING_NANOS) : deadline;
     }
 
-    /** Asks for another turn at once if there is new output, since that has yet to be served. */
-    long stepStandbys(long nowNanos) {
-        return ofStandbys != null ? lendStandbys(ofStandbys, nowNanos) : applyStandbys(nowNanos);
+    /** Ends a turn. It asks for another at once if there is anything new for consumers, since they have been served already. */
+    long stepRest(long nowNanos) {
+        long deadline = ofStandbys != null ? lendStandbys(ofStandbys, nowNanos) : applyStandbys(nowNanos);
+        for (int i = 0; i < untended.size(); i++) {
+            DerivedService service = untended.get(i);
+            boolean wasLive = service.isLive();
+            deadline = Math.min(deadline, service.tend(nowNanos));
+            deadline = service.isLive() == wasLive ? deadline : nowNanos;
+        }
+        untended.clear();
+        return deadline;
     }
 
     private boolean suitsHelpers(DerivedService service, long workInTurn) {

@@ -161,7 +161,7 @@ final class Twins implements Agent {
 
     /** The part of a turn that no client waits for. */
     long work(long nowNanos) {
-        return Math.min(scheduler.stepStandbys(nowNanos), historian.step(nowNanos));
+        return Math.min(scheduler.stepRest(nowNanos), historian.step(nowNanos));
     }
 
     private void place(Venue venue) {

@@ -29,8 +29,11 @@ public final class StreamServer implements Agent {
     private final Subscription.Scratch scratch =
             new Subscription.Scratch(new Entry(), new Encoder(), new ArrayDeque<>());
     private final Map<Link, Map<Integer, Subscription>> bySlot = new HashMap<>();
-    private final List<Subscription> subscriptions = new ArrayList<>();
-    private int lastReplayed;
+    private final List<Subscription> prompt = new ArrayList<>();
+    private final List<Subscription> others = new ArrayList<>();
+    private long replays;
+    /** Of those met in this turn that want a replay, the one that has waited longest. */
+    private @Nullable Subscription nextReplay;
 
     /** While clients wait for this process, it rests after each piece of a search for as long as that took. */
     private long replayAt = Long.MIN_VALUE;
@@ -62,50 +65,45 @@ public final class StreamServer implements Agent {
 
     @Override
     public long step(long nowNanos) {
-        int replayed = nowNanos < replayAt ? -1 : nextReplay(nowNanos);
-        anyEnded = false;
-        long deadline = serve(true, nowNanos, replayed);
+        long deadline = serve(prompt, nowNanos);
         host.mesh().flush();
-        deadline = Math.min(deadline, serve(false, nowNanos, replayed));
+        deadline = Math.min(deadline, Math.min(serve(others, nowNanos), replayNext(nowNanos)));
         if (anyEnded) {
-            subscriptions.removeIf(Subscription::isEnded);
+            anyEnded = false;
+            prompt.removeIf(Subscription::isEnded);
+            others.removeIf(Subscription::isEnded);
             awaited.clear();
-            subscriptions.stream().filter(Subscription::isPrompt).forEach(prompt -> awaited.add(prompt.source()));
+            prompt.forEach(subscription -> awaited.add(subscription.source()));
+        }
+        return deadline;
+    }
+
+    private long serve(List<Subscription> subscriptions, long nowNanos) {
+        long deadline = IDLE;
+        for (int i = 0; i < subscriptions.size(); i++) {
+            Subscription subscription = subscriptions.get(i);
+            if (subscription.wantsReplay(nowNanos)) {
+                if (nextReplay == null || subscription.lastReplay < nextReplay.lastReplay) {
+                    nextReplay = subscription;
+                }
+                deadline = Math.min(deadline, Math.max(nowNanos, replayAt));
+            } else {
+                deadline = Math.min(deadline, subscription.serve(nowNanos, ENTRIES_PER_SEND));
+            }
+            anyEnded |= subscription.isEnded();
         }
         return deadline;
     }
 
     /** Replays take turns, one a turn, so a storm of them holds up live consumers little and still sends full messages. */
-    private int nextReplay(long nowNanos) {
-        for (int i = 1; i <= subscriptions.size(); i++) {
-            int next = lastReplayed + i;
-            next = next < subscriptions.size() ? next : next % subscriptions.size();
-            if (subscriptions.get(next).wantsReplay(nowNanos)) {
-                lastReplayed = next;
-                return next;
-            }
+    private long replayNext(long nowNanos) {
+        Subscription next = nextReplay;
+        nextReplay = null;
+        if (next == null || nowNanos < replayAt) {
+            return IDLE;
         }
-        return -1;
-    }
-
-    private long serve(boolean prompt, long nowNanos, int replayed) {
-        long deadline = IDLE;
-        for (int i = 0; i < subscriptions.size(); i++) {
-            Subscription subscription = subscriptions.get(i);
-            if (subscription.isPrompt() == prompt) {
-                long due;
-                if (i == replayed) {
-                    due = replay(subscription, nowNanos);
-                } else if (subscription.wantsReplay(nowNanos)) {
-                    due = Math.max(nowNanos, replayAt);
-                } else {
-                    due = subscription.serve(nowNanos, ENTRIES_PER_SEND);
-                }
-                anyEnded |= subscription.isEnded();
-                deadline = Math.min(deadline, due);
-            }
-        }
-        return deadline;
+        next.lastReplay = ++replays;
+        return replay(next, nowNanos);
     }
 
     private long replay(Subscription subscription, long nowNanos) {
@@ -136,7 +134,7 @@ public final class StreamServer implements Agent {
         }
         Subscription subscription = new Subscription(host, scratch, from, slot, terms, source, log);
         slots(from).put(slot, subscription);
-        subscriptions.add(subscription);
+        (subscription.isPrompt() ? prompt : others).add(subscription);
         if (subscription.isPrompt()) {
             awaited.add(source);
         }

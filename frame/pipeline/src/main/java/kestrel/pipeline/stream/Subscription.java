@@ -46,6 +46,9 @@ final class Subscription {
     private final SendPacer entryGate;
     private final SendPacer progressGate;
 
+    /** The server's count of replays when this one last had its turn. */
+    long lastReplay;
+
     private long grantedBytes;
     private long sentBytes;
     private long position;

@@ -88,6 +88,9 @@ public final class Pacer {
         long worked = workedNanos.getAsLong();
         threadLoad += REVIEW_WEIGHT * (Math.min(1, (double) (worked - workedAtReview) / sinceReviewNanos) - threadLoad);
         workedAtReview = worked;
+        if (Trial.is("light") || Trial.is("fast") || Trial.is("slow")) {
+            return Trial.is("light") ? LIGHT_PACE_LINKS : Trial.is("fast") ? 3.6 : 1.4;
+        }
         double strain = Math.clamp((threadLoad - LIGHT_LOAD) / (HEAVY_LOAD - LIGHT_LOAD), 0, 1);
         return LIGHT_PACE_LINKS + strain * (slowestPaceLinks - LIGHT_PACE_LINKS);
     }

@@ -329,6 +329,9 @@ public abstract sealed class Replica<A extends LogAuthor> implements Source, Sto
                 deadline = nowNanos;
             }
             deadline = Math.min(deadline, elected.replicate(nowNanos));
+            if (log.log.durable() < log.log.end() && kestrel.platform.Trial.is("late")) {
+                group.host.mesh().flushFirst();
+            }
             log.log.flush();
         }
         if (leads()) {

@@ -101,7 +101,7 @@ final class ShardScheduler {
     }
 
     private boolean suitsHelpers(DerivedService service, long workInTurn) {
-        return Math.max(workInTurn, service.lastWork()) >= WorkBatch.MUCH_WORK
+        return Math.max(workInTurn, service.lastWork()) >= WorkBatch.MUCH_WORK && !kestrel.platform.Trial.is("nohelp")
                 || (hasty && host.platform().random().nextBoolean());
     }
 

@@ -327,6 +327,18 @@ public final class Mesh implements Agent {
         unflushed.add(link);
     }
 
+    public void flushFirst() {
+        if (!unflushed.isEmpty()) {
+            unflushed.removeFirst().flush();
+        }
+    }
+
+    public void flushLast() {
+        if (unflushed.size() > 1) {
+            unflushed.add(unflushed.removeFirst());
+        }
+    }
+
     void flushFirst(Link link) {
         unflushed.remove(link);
         unflushed.addFirst(link);

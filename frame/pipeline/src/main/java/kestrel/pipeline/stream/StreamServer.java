@@ -66,6 +66,9 @@ public final class StreamServer implements Agent {
     @Override
     public long step(long nowNanos) {
         long deadline = serve(prompt, nowNanos);
+        if (!prompt.isEmpty() && prompt.getFirst().isLane() && kestrel.platform.Trial.is("acklast")) {
+            host.mesh().flushLast();
+        }
         host.mesh().flush();
         deadline = Math.min(deadline, Math.min(serve(others, nowNanos), replayNext(nowNanos)));
         if (anyEnded) {

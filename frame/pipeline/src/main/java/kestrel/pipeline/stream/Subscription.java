@@ -135,6 +135,10 @@ final class Subscription {
         return spec.lane() == StreamSpec.TRADES;
     }
 
+    boolean isLane() {
+        return spec.lane() >= 0;
+    }
+
     Source source() {
         return source;
     }

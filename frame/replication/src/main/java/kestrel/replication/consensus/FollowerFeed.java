@@ -143,6 +143,9 @@ final class FollowerFeed {
             restart(log.commitCursor());
             windowStart = next;
         }
+        if (atLeisure && isSpare && nowNanos < sentAt + 1_500_000 && kestrel.platform.Trial.is("lazy")) {
+            return sentAt + 1_500_000;
+        }
         boolean hasMore = next < log.log.end() && next - windowStart < windowBytes;
         if (isSpare && (next < log.commit() || isSilent(nowNanos))) {
             return catchUp(nowNanos, sharedDurable, hasMore && !isSilent(nowNanos));

@@ -167,7 +167,7 @@ public final class Leader {
         Invariant.check(onTwo <= log.log.end(), "a quorum has synced nothing that its leader lacks");
         // Raft's rule: earlier terms' entries commit only with one of this term.
         if (onTwo > termStart) {
-            log.commitTo(onTwo);
+if(onTwo>log.commit())kestrel.platform.T.e("commit",onTwo-log.commit(),log.log.end()-onTwo);            log.commitTo(onTwo);
         }
         lag.observe(log.log.end(), log.commit(), nowNanos);
         owesRenewal = membership.phase() == Membership.Phase.OUT

@@ -43,6 +43,7 @@ final class SocketConnection extends ChannelInboundHandlerAdapter implements Con
     private @Nullable SslHandler tls;
     private State state = State.CONNECTING;
     private boolean paused;
+    private boolean hasFailed;
     private String closeCause = "closed by the peer";
 
     private @Nullable ByteBuf filling;
@@ -270,6 +271,11 @@ final class SocketConnection extends ChannelInboundHandlerAdapter implements Con
         if (cause instanceof Error) {
             loop.fail(cause);
         }
+        // Netty fails each queued buffer in turn, and a silent peer's queue has hundreds.
+        if (hasFailed || state == State.CLOSED) {
+            return;
+        }
+        hasFailed = true;
         closeCause =
                 cause.getCause() instanceof SSLException failure ? describe(failure) : SocketNetwork.describe(cause);
         SocketNetwork.shut(context.channel());

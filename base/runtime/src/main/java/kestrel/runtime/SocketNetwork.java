@@ -1,6 +1,7 @@
 package kestrel.runtime;
 
 import io.netty.buffer.PooledByteBufAllocator;
+import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelException;
 import io.netty.channel.ChannelFuture;
@@ -11,6 +12,7 @@ import io.netty.channel.EventLoopGroup;
 import io.netty.channel.ServerChannelRecvByteBufAllocator;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.util.NetUtil;
+import io.netty.util.ReferenceCountUtil;
 import io.netty.util.ResourceLeakDetector;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -67,6 +69,8 @@ final class SocketNetwork implements Network {
     static {
         // Sampling for leaks records stack traces on the hot path.
         ResourceLeakDetector.setLevel(ResourceLeakDetector.Level.DISABLED);
+        // This class takes milliseconds to set itself up, and would first be used when a peer fails.
+        ReferenceCountUtil.safeRelease(Unpooled.EMPTY_BUFFER);
     }
 
     private record Arrival(Channel server, Channel channel, Acceptor acceptor) {}

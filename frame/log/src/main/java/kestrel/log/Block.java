@@ -53,11 +53,16 @@ public final class Block {
 
     /** Whether a position that came from outside lies between two entries. This walks the block. */
     public boolean isBoundary(long position) {
-        long at = start;
-        while (at < position && at < end()) {
+        return boundaryFrom(start, position - start) == position;
+    }
+
+    /** The first place between two entries that is at least so many bytes after a known one, or else the block's end. */
+    public long boundaryFrom(long boundary, long leastBytes) {
+        long at = boundary;
+        while (at - boundary < leastBytes && at < end()) {
             at += entryBytes(offsetOf(at));
         }
-        return at == position;
+        return at;
     }
 
     /** Whether the cursor lies between two of this block's entries, and has the chain there. */

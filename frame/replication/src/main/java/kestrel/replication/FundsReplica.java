@@ -133,7 +133,13 @@ public final class FundsReplica extends Replica<Sequencer> {
     @Override
     @Nullable
     Sequencer takeOver(Mandate mandate) {
-        return clock.isSet() && takeover.step(mandate) ? newSequencer(mandate) : null;
+        if (!clock.isSet() || !takeover.step(mandate)) {
+            return null;
+        }
+        // Clients resend while the sequencer is set up. Nothing that they send is read before the next turn.
+        announcer.update(group.term(), true, healing.health.isShortOfDisk());
+        group.host.mesh().flush();
+        return newSequencer(mandate);
     }
 
     @Override
@@ -306,12 +312,14 @@ public final class FundsReplica extends Replica<Sequencer> {
         return lease.status(speaks ? SiteStatus.Part.LEADS : SiteStatus.Part.VOTES);
     }
 
-    /** A new leader follows every shard and the ledger, and should not have to connect to them first. */
+    /** A new leader follows every shard and the ledger, and should not have to connect to them first, or to load the code for it. */
     private void dialTwins() {
         Venue venue = leaders.venue();
         if (venue != null && venue.version() != dialledVersion && role() instanceof Follower) {
             dialledVersion = venue.version();
-            venue.placement().twins().stream().flatMap(List::stream).forEach(group.host.mesh()::link);
+            new Wiring(group.host.mesh().spec(), venue)
+                    .feedback(group.partition, true)
+                    .forEach(input -> input.copies().forEach(group.host.mesh()::link));
         }
     }
 

@@ -13,6 +13,7 @@ import kestrel.platform.Agent;
 import kestrel.platform.RarePath;
 import kestrel.protocol.Decoder;
 import kestrel.protocol.Encoder;
+import kestrel.protocol.Stamp;
 import org.jspecify.annotations.Nullable;
 
 /** Serves one consumer one log. Recent entries come from memory, and older ones from a worker that reads the disk. */
@@ -22,7 +23,8 @@ final class Subscription {
     private static final int MESSAGE_BYTES = 64 * 1024;
     private static final int SEARCHED_BYTES = 32 * 1024;
     private static final int REPLAY_BYTES = 1 << 20;
-    private static final int LINK_BACKLOG_BYTES = 2 << 20;
+    /** The socket's own buffer holds what is on its way. A paused consumer's queue is written in one go when it returns. */
+    private static final int LINK_BACKLOG_BYTES = 256 * 1024;
 
     /** Buffers that all of a process's subscriptions share. */
     record Scratch(Entry entry, Encoder entries, ArrayDeque<Block> blocks, SharedReads reads) {
@@ -56,6 +58,8 @@ final class Subscription {
     private SharedReads.@Nullable Loan fromDisk;
     private boolean reading;
     private boolean ended;
+    /** Whether the entry that was last looked at is so old that the consumer must have been away. */
+    private boolean isAtOldEntry;
 
     private boolean progressUnsent = true;
     private int toldFlags = -1;
@@ -144,7 +148,7 @@ final class Subscription {
     boolean wantsReplay(long nowNanos) {
         return active
                 && !isHeld(nowNanos)
-                && source.visible() - position > REPLAY_BYTES
+                && (isAtOldEntry || source.visible() - position > REPLAY_BYTES)
                 && !ended
                 && !reading
                 && sentBytes < grantedBytes
@@ -235,6 +239,7 @@ final class Subscription {
         atKnownBoundary = true;
         unproven = false;
         Entry entry = scratch.entry();
+        long oldStamp = source.watermark() - Stamp.at(StreamSpec.FAR_BEHIND_NANOS / 1000);
         // Old entries are decoded for their trades, and would hold up the process long before they filled a message.
         long stop = isSearch() ? Math.min(visible, position + SEARCHED_BYTES) : visible;
         for (int left = maxEntries; left > 0 && position < stop && entries.size() < MESSAGE_BYTES; left--) {
@@ -249,6 +254,12 @@ final class Subscription {
                 host.stageMarks.onSent(spec, entry.stamp());
             }
             position = entry.end();
+            boolean wasAtOldEntry = isAtOldEntry;
+            isAtOldEntry = entry.stamp() < oldStamp && position < visible;
+            if (isAtOldEntry && !wasAtOldEntry) {
+                // This is a replay, and the rest waits for its turn.
+                break;
+            }
         }
         chain = entry.chain();
         // The next entry of a ledger can have the same stamp.

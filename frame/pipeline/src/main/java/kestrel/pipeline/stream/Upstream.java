@@ -28,8 +28,6 @@ public final class Upstream {
     /** A replica that has been away has cold code and a backlog of upkeep, and may well fail again. */
     private static final long PROBATION_NANOS = 10_000_000_000L;
 
-    private static final long FAR_BEHIND_NANOS = 200_000_000;
-
     /** The head start that a new stream gives its preferred replica. */
     private static final long FIRST_ANSWER_NANOS = 2_000_000;
 
@@ -345,7 +343,7 @@ public final class Upstream {
                 || !other.isServing()
                 || other.ended != null
                 || other.peer.isSuspect()
-                || other.nanosBehind(current) > FAR_BEHIND_NANOS) {
+                || other.nanosBehind(current) > StreamSpec.FAR_BEHIND_NANOS) {
             return false;
         }
         switchTo(other, nowNanos);
@@ -441,7 +439,8 @@ public final class Upstream {
         UpstreamReplica preferred = null;
         UpstreamReplica onProbation = null;
         for (UpstreamReplica copy : copies) {
-            if (copy.hasEverAnswered && (!copy.isServing() || copy.nanosBehind(current) > FAR_BEHIND_NANOS)) {
+            if (copy.hasEverAnswered
+                    && (!copy.isServing() || copy.nanosBehind(current) > StreamSpec.FAR_BEHIND_NANOS)) {
                 copy.onProbationUntil = nowNanos + PROBATION_NANOS;
             }
             if (!copy.isServing() || received == null) {

@@ -31,6 +31,7 @@ final class FollowerFeed {
     private final long termStart;
     private final long windowBytes;
     private final Block fromDisk = new Block(0);
+    private final CatchUpPace catchUpPace = new CatchUpPace();
 
     private int generation;
     private long round;
@@ -121,8 +122,11 @@ final class FollowerFeed {
         }
     }
 
-    /** {@code sharedDurable} is how far the leader has synced, or zero if this follower does not count. */
-    long step(long nowNanos, long sharedDurable) {
+    /**
+     * @param sharedDurable how far the leader has synced, or zero if this follower does not count
+     * @param isSpare whether the other follower keeps up, so that no commit waits for this one
+     */
+    long step(long nowNanos, long sharedDurable, boolean isSpare) {
         if (!link.isOpen()) {
             return Agent.IDLE;
         }
@@ -134,11 +138,39 @@ final class FollowerFeed {
             restart(log.commitCursor());
             windowStart = next;
         }
-        Block block = next < log.log.end() && next - windowStart < windowBytes ? nextBlock(nowNanos) : null;
+        boolean hasMore = next < log.log.end() && next - windowStart < windowBytes;
+        if (isSpare && (next < log.commit() || isSilent(nowNanos))) {
+            return catchUp(nowNanos, sharedDurable, hasMore && !isSilent(nowNanos));
+        }
+        Block block = hasMore ? nextBlock(nowNanos) : null;
         if (block != null || nowNanos >= dueNanos(sharedDurable)) {
-            send(nowNanos, sharedDurable, block);
+            send(nowNanos, sharedDurable, block, block == null ? next : block.end());
         }
         return block != null && next < log.log.end() ? nowNanos : dueNanos(sharedDurable);
+    }
+
+    /** Entries for a follower that reads nothing would pile up in its link, and the leader would write them all at its return. */
+    private boolean isSilent(long nowNanos) {
+        return nowNanos - heardAt > group.timeoutNanos / 2;
+    }
+
+    /** A follower that lacks the committed entries has no use for news of each commit, so heartbeats do between the pieces. */
+    private long catchUp(long nowNanos, long sharedDurable, boolean takesMore) {
+        boolean waits = takesMore && nowNanos < catchUpPace.dueNanos();
+        Block block = takesMore && !waits ? nextBlock(nowNanos) : null;
+        if (block != null) {
+            long to = block.boundaryFrom(next, CatchUpPace.PIECE_BYTES);
+            catchUpPace.onSent(to - next, log.log.end(), nowNanos);
+            send(nowNanos, sharedDurable, block, to);
+        } else if (nowNanos >= heartbeatAt()) {
+            send(nowNanos, sharedDurable, null, next);
+        }
+        boolean goesOn = waits || (block != null && next < log.log.end());
+        return goesOn ? Math.min(catchUpPace.dueNanos(), heartbeatAt()) : heartbeatAt();
+    }
+
+    private long heartbeatAt() {
+        return sentAt + group.leaderWatch.heartbeatNanos();
     }
 
     /** When an append is due though it has no entries. */
@@ -146,7 +178,7 @@ final class FollowerFeed {
         // A follower that knows the leader's sync works out the commit itself.
         boolean news = sharedDurable > toldDurable || log.commit() > Math.max(toldCommit, toldDurable);
         long newsNanos = atLeisure ? Math.min(LEISURELY_NEWS_NANOS, group.leaderWatch.heartbeatNanos()) : 0;
-        return sentAt + (news ? newsNanos : group.leaderWatch.heartbeatNanos());
+        return news ? sentAt + newsNanos : heartbeatAt();
     }
 
     private void restart(Cursor from) {
@@ -183,7 +215,8 @@ final class FollowerFeed {
         return null;
     }
 
-    private void send(long nowNanos, long sharedDurable, @Nullable Block block) {
+    /** With the block's entries from the next one up to a position. */
+    private void send(long nowNanos, long sharedDurable, @Nullable Block block, long to) {
         sentAt = nowNanos;
         toldCommit = log.commit();
         toldDurable = sharedDurable;
@@ -199,8 +232,8 @@ final class FollowerFeed {
                 .i32(nextChain);
         if (block != null) {
             Invariant.check(block.chainAt(next) == nextChain, "members agree on the committed log");
-            block.write(next, block.end(), out);
-            next = block.end();
+            block.write(next, to, out);
+            next = to;
             nextChain = block.chainAt(next);
         }
         link.send();

@@ -150,8 +150,11 @@ public final class Leader {
 
     public long replicate(long nowNanos) {
         long deadline = Agent.IDLE;
-        for (FollowerFeed feed : feeds) {
-            deadline = Math.min(deadline, feed.step(nowNanos, membership.counts(feed.member) ? log.log.durable() : 0));
+        for (int i = 0; i < feeds.length; i++) {
+            FollowerFeed other = feeds[1 - i];
+            long sharedDurable = membership.counts(feeds[i].member) ? log.log.durable() : 0;
+            boolean isSpare = membership.counts(other.member) && isKeepingUp(other, nowNanos);
+            deadline = Math.min(deadline, feeds[i].step(nowNanos, sharedDurable, isSpare));
         }
         return deadline;
     }

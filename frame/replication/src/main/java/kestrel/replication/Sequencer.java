@@ -94,7 +94,7 @@ final class Sequencer implements LogAuthor {
     private Venue decidedVenue;
     private long undoBytes;
     private long workAt;
-    private long rounds;
+    private long rounds; long traced;
     private boolean isRationed;
 
     // What waited under rations takes some rounds to decide once they have ended.
@@ -175,7 +175,7 @@ final class Sequencer implements LogAuthor {
 
     void onMessage(Link from, Decoder message) {
         int origin = replies.origin(from);
-        Encoder early = inbox.add(origin, message);
+if(traced++==0)kestrel.platform.T.e("firstmsg");        Encoder early = inbox.add(origin, message);
         if (early != null) {
             filling.early(origin, early);
         }
@@ -543,7 +543,7 @@ final class Sequencer implements LogAuthor {
         BatchWriter.writeHeader(epoch, log.log.end() - log.commit(), entry.clear());
         log.append(sealed.stamp, payload.wrap(entry.raw(sealed.batch)));
         state.reach(log.log.end(), log.log.endChain(), sealed.stamp, epoch, sealed.venue);
-        replies.hold(sealed.replies, log.log.end());
+        replies.hold(sealed.replies, log.log.end());kestrel.platform.T.e("batch",sealed.batch.size(),inbox.bytes());
         courier.onSealed(log.log.end(), sealed.recordedCount);
     }
 

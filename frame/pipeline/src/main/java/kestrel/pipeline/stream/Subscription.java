@@ -28,9 +28,9 @@ final class Subscription {
     private static final int LINK_BACKLOG_BYTES = 256 * 1024;
 
     /** Buffers that all of a process's subscriptions share. */
-    record Scratch(Entry entry, Encoder entries, ArrayDeque<Block> blocks, SharedReads reads) {
+    record Scratch(Entry entry, Encoder entries, ArrayDeque<Block> blocks, SharedReads reads, ReplayPieces pieces) {
         Scratch(Entry entry, Encoder entries, ArrayDeque<Block> blocks) {
-            this(entry, entries, blocks, new SharedReads(blocks));
+            this(entry, entries, blocks, new SharedReads(blocks), new ReplayPieces());
         }
     }
 
@@ -192,7 +192,7 @@ final class Subscription {
                 deadline = nowNanos + 1_000_000;
             } else if (fromDisk != null || entryGate.isOpen(nowNanos)) {
                 // A replay is not paced, or it would wait after each read for the gate that its own progress had shut.
-                collect(visible, maxEntries, entries);
+                collect(visible, isAtOldEntry ? scratch.pieces().limit(maxEntries, nowNanos) : maxEntries, entries);
                 deadline = position < visible && !reading && !ended ? nowNanos : deadline;
             } else {
                 deadline = entryGate.opensAt();
@@ -209,6 +209,9 @@ final class Subscription {
             // A consumer that is behind is not made to wait.
             if (position == visible) {
                 entryGate.pass(nowNanos);
+                if (isPrompt()) {
+                    scratch.pieces().onLiveEntries(nowNanos);
+                }
             }
             send(entries);
         } else if (progressUnsent

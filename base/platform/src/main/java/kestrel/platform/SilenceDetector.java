@@ -21,10 +21,15 @@ public final class SilenceDetector {
     private static final int MARGIN_TIMES = 2;
     private static final int LOOKS_PER_THRESHOLD = 4;
 
+    /** A peer is given less than the least threshold only if that is this many times every silence in the long memory's span. */
+    private static final int STEADY_MARGIN_TIMES = 3;
+
+    private final long steadyNanos;
     private final long leastNanos;
     private final long usualNanos;
     private final RecentPeak longMemory = new RecentPeak(LONG_MEMORY_NANOS);
     private final RecentPeak shortMemory = new RecentPeak(SHORT_MEMORY_NANOS);
+    private final RecentPeak everySilence = new RecentPeak(LONG_MEMORY_NANOS);
     private boolean isNew = true;
 
     // The silence under way.
@@ -37,14 +42,21 @@ public final class SilenceDetector {
     private long lookedAt;
     private long lookAt = Agent.IDLE;
 
+    public SilenceDetector(long leastNanos, long usualNanos) {
+        this(leastNanos, leastNanos, usualNanos);
+    }
+
     /**
-     * @param leastNanos the threshold for the steadiest peer
+     * @param steadyNanos the threshold for a peer that has long been far from it
+     * @param leastNanos the threshold for one that has had no long silence in the last seconds
      * @param usualNanos the threshold for a peer that is new or noisy
      */
-    public SilenceDetector(long leastNanos, long usualNanos) {
-        if (leastNanos < LOOKS_PER_THRESHOLD || leastNanos > usualNanos) {
-            throw new IllegalArgumentException("thresholds from " + leastNanos + " to " + usualNanos + " ns");
+    public SilenceDetector(long steadyNanos, long leastNanos, long usualNanos) {
+        if (steadyNanos < LOOKS_PER_THRESHOLD || steadyNanos > leastNanos || leastNanos > usualNanos) {
+            throw new IllegalArgumentException(
+                    "thresholds of " + steadyNanos + ", " + leastNanos + " and " + usualNanos + " ns");
         }
+        this.steadyNanos = steadyNanos;
         this.leastNanos = leastNanos;
         this.usualNanos = usualNanos;
     }
@@ -71,6 +83,7 @@ public final class SilenceDetector {
         if (isOwed && !isFault(nowNanos)) {
             count(nowNanos);
             shortMemory.add(silentNanos, nowNanos);
+            everySilence.add(silentNanos, nowNanos);
             if (isSuspect || (MARGIN_TIMES * silentNanos > leastNanos && longMemory.get(nowNanos) > 0)) {
                 longMemory.add(silentNanos, nowNanos);
             }
@@ -123,7 +136,8 @@ public final class SilenceDetector {
 
     /** For a silence that begins now. */
     public long thresholdNanos(long nowNanos) {
-        long lasting = Math.clamp(MARGIN_TIMES * longMemory.get(nowNanos), leastNanos, usualNanos);
+        long floor = Math.clamp(STEADY_MARGIN_TIMES * everySilence.get(nowNanos), steadyNanos, leastNanos);
+        long lasting = Math.clamp(MARGIN_TIMES * longMemory.get(nowNanos), floor, usualNanos);
         return Math.clamp(MARGIN_TIMES * shortMemory.get(nowNanos), lasting, MOST_TIMES_USUAL * usualNanos);
     }
 

@@ -10,7 +10,7 @@ class SilenceDetectorTest {
     private static final long LEAST = 30 * MILLI;
     private static final long USUAL = 120 * MILLI;
 
-    private final SilenceDetector detector = new SilenceDetector(LEAST, USUAL);
+    private SilenceDetector detector = new SilenceDetector(LEAST, USUAL);
     private long now;
 
     @Test
@@ -20,6 +20,22 @@ class SilenceDetectorTest {
         beatFor(2 * SilenceDetector.SHORT_MEMORY_NANOS);
 
         assertThat(timeToSuspicion()).isEqualTo(LEAST);
+    }
+
+    @Test
+    void onlyAPeerThatHasLongBeenFarFromTheSteadyThresholdIsHeldToIt() {
+        detector = new SilenceDetector(20 * MILLI, LEAST, USUAL);
+        beatFor(2 * SilenceDetector.SHORT_MEMORY_NANOS);
+        assertThat(timeToSuspicion()).isEqualTo(20 * MILLI);
+
+        fallSilentFor(9 * MILLI);
+        beatFor(SilenceDetector.LONG_MEMORY_NANOS - MILLI);
+        assertThat(timeToSuspicion()).isEqualTo(27 * MILLI);
+        fallSilentFor(14 * MILLI);
+        assertThat(timeToSuspicion()).isEqualTo(LEAST);
+
+        beatFor(2 * SilenceDetector.LONG_MEMORY_NANOS);
+        assertThat(timeToSuspicion()).isEqualTo(20 * MILLI);
     }
 
     @Test

@@ -18,8 +18,6 @@ final class LeaderWatch {
     /** An operator who raises the timeout does so to ride out long pauses, which even a steady leader may have. */
     private static final long MOST_SAVED_NANOS = 90_000_000;
 
-    private static final long MOST_SAVED_FOR_ZONE_NANOS = 100_000_000;
-
     private static final class Watched {
         final Group.Peer peer;
         final SilenceDetector detector;
@@ -43,12 +41,12 @@ final class LeaderWatch {
     LeaderWatch(Host host, List<Group.Peer> peers, long timeoutNanos) {
         this.timeoutNanos = timeoutNanos;
         leastNanos = Math.max(timeoutNanos / 4, timeoutNanos - MOST_SAVED_NANOS);
-        long zoneNanos = Math.max(timeoutNanos / 6, timeoutNanos - MOST_SAVED_FOR_ZONE_NANOS);
+        long shortestNanos = timeoutNanos / 4 == leastNanos ? timeoutNanos / 6 : leastNanos;
         watched = peers.stream()
                 .map(peer -> new Watched(
                         peer,
-                        new SilenceDetector(leastNanos, timeoutNanos),
-                        new ZoneWatch(host, peer.link().peer(), zoneNanos)))
+                        new SilenceDetector(shortestNanos, leastNanos, timeoutNanos),
+                        new ZoneWatch(host, peer.link().peer(), shortestNanos)))
                 .toArray(Watched[]::new);
     }
 

@@ -2,6 +2,7 @@ package kestrel.protocol;
 
 import java.util.HexFormat;
 import java.util.List;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import kestrel.protocol.payout.PayoutWitness;
 import org.jspecify.annotations.Nullable;
@@ -148,6 +149,10 @@ public record Venue(
     }
 
     public static Venue read(Decoder in) {
+        return read(in, Listing::read);
+    }
+
+    static Venue read(Decoder in, Function<Decoder, Listing> listings) {
         long version = in.varint();
         Fields extra = Fields.NONE;
         if (version == HAS_FIELDS) {
@@ -161,7 +166,7 @@ public record Venue(
         byte[] witness = extra.bytes(Extra.WITNESS);
         return new Venue(
                 version,
-                Listing.read(in),
+                listings.apply(in),
                 in.list(Key::read),
                 Placement.read(in),
                 in.list(Decoder::varint),

@@ -240,6 +240,8 @@ public final class Node implements Agent {
         if (onLeft != null && (mayLeave.getAsBoolean() || nowNanos >= leaveByNanos)) {
             left = true;
             mesh.flush();
+            // Its consumers then move at once, and need not find it silent while it syncs and exits.
+            mesh.close();
             sync.run();
             onLeft.run();
             onLeft = null;

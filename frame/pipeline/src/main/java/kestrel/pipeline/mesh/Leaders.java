@@ -15,6 +15,7 @@ import kestrel.protocol.History;
 import kestrel.protocol.Placement;
 import kestrel.protocol.Rulebook;
 import kestrel.protocol.Venue;
+import kestrel.protocol.VenueReader;
 import org.jspecify.annotations.Nullable;
 
 /** What the funds members say: who leads each partition, and the venue's committed configuration. */
@@ -23,6 +24,7 @@ public final class Leaders {
     private Partition[] partitions = {};
     private @Nullable Partition orderLog;
     private final Mesh mesh;
+    private final VenueReader venues = new VenueReader();
     private @Nullable Venue venue;
     private long venueStamp;
     private long history = History.UNKNOWN;
@@ -65,7 +67,7 @@ public final class Leaders {
             next.merge(message.count(), message.varint(), Math::max);
             takenVersions = Map.copyOf(next);
         });
-        mesh.on(MessageType.VENUE, (_, message) -> offer(message.i64(), Venue.read(message)));
+        mesh.on(MessageType.VENUE, (_, message) -> offer(message.i64(), venues.read(message)));
     }
 
     /** The open link to the leader of a partition or of the order log, or null while none is known. */

@@ -167,7 +167,7 @@ final class Attachment {
         }
         progressed = true;
         switch (reply.status()) {
-            case ATTACHED -> {
+            case ATTACHED -> {kestrel.platform.T.e("cattached",window.open(),0);
                 attaching = false;
                 known = true;
                 shortSession = reply.shortSession();
@@ -207,7 +207,7 @@ final class Attachment {
         }
         boolean attach = attachDue || stalled;
         if (attach) {
-            attachDue = false;
+            attachDue = false;kestrel.platform.T.e("cattach",window.open(),0);
             attaching = true;
             progressNanos = nowNanos;
             nextToSend = 1;

@@ -398,7 +398,7 @@ final class Dialer {
 
         private void suspect(long nowNanos) {
             silent = true;
-            silenceSeenNanos = nowNanos;
+            silenceSeenNanos = nowNanos;kestrel.platform.T.e("csuspect",index,standby==null?-1:standby.index);
             dialNanos = nowNanos;
             aimAwayFrom(this);
         }
@@ -491,7 +491,7 @@ final class Dialer {
 
         @Override
         public void onFrame(byte[] bytes, int offset, int length) {
-            hear(false);
+            hear(false);kestrel.platform.T.busy();
             try {
                 int type = in.wrap(bytes, offset, length).u8();
                 if (type > Frames.REPORTS) {
@@ -620,7 +620,7 @@ final class Dialer {
             isForStandby = false;
             candidates.remove(this);
             List.copyOf(candidates).forEach(Line::hangUp);
-            connections++;
+            connections++;kestrel.platform.T.e("cmoved",index,0);
             homing.onConnected(index == HOME, platform.nanos());
             setImpairment(level);
             owner.onConnected();

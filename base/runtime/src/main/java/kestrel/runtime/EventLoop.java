@@ -299,7 +299,7 @@ public final class EventLoop implements Platform, AutoCloseable {
 
     @Override
     public void note(String message) {
-        options.notes().accept(message);
+        kestrel.platform.T.e("note "+message);options.notes().accept(message);
     }
 
     /** Closes every socket, and waits for the tasks that workers have begun. No callback runs. */
@@ -386,11 +386,11 @@ public final class EventLoop implements Platform, AutoCloseable {
     private void turnUntilStopped(Agent agent) {
         long dueNanos = 0;
         while (!stopping && isDelivering()) {
-            long nowNanos = poll(dueNanos);
+kestrel.platform.T.idle();            long nowNanos = poll(dueNanos);
             if (!isDelivering()) {
                 return;
             }
-            dueNanos = agent.step(nowNanos);
+kestrel.platform.T.busy();            dueNanos = agent.step(nowNanos);
             if (isDelivering()) {
                 dueNanos = Math.min(dueNanos, network.flush());
             }

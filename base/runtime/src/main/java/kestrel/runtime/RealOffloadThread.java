@@ -117,7 +117,7 @@ final class RealOffloadThread implements OffloadThread, Poller {
                 if (task == null) {
                     awaitTask();
                 } else {
-                    runAndCount(task, isAwaited[(int) (ended.get() % MAX_QUEUED)]);
+                    kestrel.platform.T.busy();runAndCount(task, isAwaited[(int) (ended.get() % MAX_QUEUED)]);kestrel.platform.T.idle();
                     ended.incrementAndGet();
                     loop.wake();
                 }

@@ -37,7 +37,7 @@ final class ThreadWorker implements Worker {
             try {
                 // After a failed write or sync, later tasks could make a hole look durable.
                 if (loop.isDelivering()) {
-                    T result = task.get();
+                    kestrel.platform.T.busy();T result = task.get();kestrel.platform.T.idle();
                     loop.post(() -> done.accept(result));
                     if (urgent && loop.polls()) {
                         linger();

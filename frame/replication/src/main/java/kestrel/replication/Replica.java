@@ -613,7 +613,7 @@ public abstract sealed class Replica<A extends LogAuthor> implements Source, Sto
 
     private void become(MemberRole<A> next) {
         Invariant.check(role.mayBecome(next), "a member changes its role only as MemberRole allows");
-        role = next;
+        role = next;kestrel.platform.T.e("role "+next.getClass().getSimpleName());
     }
 
     private void checkInvariants() {

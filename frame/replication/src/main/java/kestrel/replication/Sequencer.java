@@ -95,7 +95,7 @@ final class Sequencer implements LogAuthor {
     private Venue decidedVenue;
     private long undoBytes;
     private long workAt;
-    private long rounds;
+    private long rounds; long traced;
     private boolean isRationed;
 
     // What waited under rations takes some rounds to decide once they have ended.
@@ -177,7 +177,7 @@ final class Sequencer implements LogAuthor {
 
     void onMessage(Link from, Decoder message) {
         int origin = replies.origin(from);
-        Encoder early = inbox.add(origin, message);
+if(traced++==0)kestrel.platform.T.e("firstmsg");        Encoder early = inbox.add(origin, message);
         if (early != null) {
             filling.early(origin, early);
         }
@@ -552,7 +552,7 @@ final class Sequencer implements LogAuthor {
         group.host.stageMarks.onBatch(StageMarks.Point.DECIDED, sealed.stamp);
         log.append(sealed.stamp, payload.wrap(entry.raw(sealed.batch)));
         state.reach(log.log.end(), log.log.endChain(), sealed.stamp, epoch, sealed.venue);
-        replies.hold(sealed.replies, log.log.end());
+        replies.hold(sealed.replies, log.log.end());kestrel.platform.T.e("batch",sealed.batch.size(),inbox.bytes());
         courier.onSealed(log.log.end(), sealed.recordedCount);
     }
 

@@ -150,7 +150,7 @@ public final class LocalProcesses {
 
     /** Asks them to stop, and kills those that do not. */
     public void stop(Collection<String> names) {
-        handles(names).forEach(ProcessHandle::destroy);
+kestrel.platform.T.e("preTERM "+names);        handles(names).forEach(ProcessHandle::destroy);
         signal("CONT", names);
         awaitGone(names, GRACE);
         kill(names);
@@ -201,7 +201,7 @@ public final class LocalProcesses {
     }
 
     private void signal(String signal, Collection<String> names) {
-        send(signal, handles(names));
+var hs=handles(names);kestrel.platform.T.e("pre"+signal+" "+names);send(signal,hs);kestrel.platform.T.e(signal+" "+names);
     }
 
     /** Java can only end a process, so other signals go through the shell. */

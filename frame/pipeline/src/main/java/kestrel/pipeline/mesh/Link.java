@@ -233,7 +233,7 @@ public final class Link {
         redialAt = mesh.platform().nanos() + REDIAL_NANOS;
         if (open) {
             open = false;
-            List<Consumer<@Nullable Decoder>> unanswered = List.copyOf(calls.values());
+kestrel.platform.T.e("closed "+peer);            List<Consumer<@Nullable Decoder>> unanswered = List.copyOf(calls.values());
             calls.clear();
             unanswered.forEach(answer -> answer.accept(null));
             mesh.changed(this);
@@ -285,7 +285,7 @@ public final class Link {
         }
         to.limitFrames(Integer.MAX_VALUE - Long.SIZE);
         open = true;
-        generation++;
+kestrel.platform.T.e("opened "+peer);        generation++;
         mesh.changed(this);
     }
 
@@ -324,7 +324,7 @@ public final class Link {
         @Override
         public void onFrame(byte[] bytes, int offset, int length) {
             heard = true;
-            framesHeard++;
+            framesHeard++;kestrel.platform.T.busy();
             if (open) {
                 deliver(bytes, offset, length);
             } else if (handshake != null && connection != null) {

@@ -333,7 +333,7 @@ public final class Mesh implements Agent {
     }
 
     void dispatch(MessageType type, Link from, Decoder message) {
-        Handler handler = handlers.get(type);
+        Handler handler = handlers.get(type); switch(type){case ASK_VOTE,VOTE,LEADER,TAKE_OVER,VENUE->kestrel.platform.T.e("rx "+type+" "+from.peer());default->{}}
         if (handler != null) {
             handler.onMessage(from, message);
         }

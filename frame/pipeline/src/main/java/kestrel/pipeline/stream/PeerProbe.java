@@ -111,7 +111,7 @@ public final class PeerProbe {
             detector.expect(nowNanos);
         }
         if (!isSuspect && detector.isSuspect(nowNanos)) {
-            isSuspect = true;
+            isSuspect = true;kestrel.platform.T.e("suspect "+link.peer());
             all.sweepNow();
         }
         return Math.min(Math.min(probeAt, overdueAt), detector.nextLookNanos());

@@ -499,7 +499,7 @@ public final class Upstream {
         }
         active = copy;
         stir();
-        overtakenAt = NONE;
+kestrel.platform.T.e("use "+copy.link.peer()+" for "+spec.service().replaceAll("[0-9]","")+(spec.paceNanos()==0?" prompt":" paced"));        overtakenAt = NONE;
         lateTimes = 0;
         receivedBytes = 0;
         grantedBytes = Math.max(1, spec.windowBytes() - buffer.size());

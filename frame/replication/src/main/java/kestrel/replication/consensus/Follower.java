@@ -57,7 +57,7 @@ final class Follower {
 
     /** The rest of an append, after its term. See {@link FollowerFeed}. */
     void onAppend(Decoder message, long nowNanos) {
-        heardAt = nowNanos;
+if(heardAt!=0&&nowNanos-heardAt>4_000_000)kestrel.platform.T.e("silence",(nowNanos-heardAt)/1000,0);        heardAt = nowNanos;
         owesReply = true;
         round = message.varint();
         leaderCommit = message.varint();

@@ -151,7 +151,7 @@ public final class Leader {
         long onTwo = Math.max(Math.min(first, second), Math.min(own, Math.max(first, second)));
         // Raft's rule: earlier terms' entries commit only with one of this term.
         if (onTwo > termStart) {
-            log.commitTo(onTwo);
+if(onTwo>log.commit())kestrel.platform.T.e("commit",onTwo-log.commit(),log.log.end()-onTwo);            log.commitTo(onTwo);
         }
         lag.observe(log.log.end(), log.commit(), nowNanos);
         owesRenewal = membership.phase() == Membership.Phase.OUT

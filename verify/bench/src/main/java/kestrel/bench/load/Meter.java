@@ -17,7 +17,7 @@ final class Meter {
     private final List<Latency> phases = new ArrayList<>();
     private long fromNanos = Long.MAX_VALUE;
     private long lastAnswerNanos;
-    private long withdrawn;
+    private long withdrawn;final kestrel.platform.T.R traced=new kestrel.platform.T.R();
     private long longestStallNanos;
 
     Meter(int pairs) {
@@ -131,7 +131,7 @@ final class Meter {
 
     private void waited(long flight, long nowNanos) {
         long nanos = nowNanos - Flight.intendedNanos(flight);
-        summary.result(Flight.is(flight, Flight.CANCELS), nanos);
+        summary.result(Flight.is(flight, Flight.CANCELS), nanos);traced.add(Flight.intendedNanos(flight),nanos);
         summary.timeline.result(Flight.intendedNanos(flight) - fromNanos, nanos);
         if (Flight.phase(flight) != 0) {
             phases.get(Flight.phase(flight) - 1).record(nanos);

@@ -70,7 +70,9 @@ import org.jspecify.annotations.Nullable;
  */
 public abstract sealed class Replica<A extends LogAuthor> implements Source, StoreOwner<ReplicatedMachine>
         permits FundsReplica, OrderReplica {
-    private static final int SPARE_SEGMENTS = 4;
+    /** A log that FIX keeps busy is trimmed by a gigabyte at a time, and each segment that is not kept has to be written as zeros again. */
+    private static final int SPARE_SEGMENTS = 16;
+
     private static final long LIVE_WITHIN_BYTES = 256 * 1024;
     private static final long SERVES_WITHIN_BYTES = 4 << 20;
     private static final String MOVED =

@@ -94,7 +94,7 @@ final class Sequencer implements LogAuthor {
     private Wiring wiring;
     private Venue decidedVenue;
     private long undoBytes;
-    private long workAt;
+    private long workAt; final ArrayDeque<Long> qa = new ArrayDeque<>(); final ArrayDeque<long[]> qc = new ArrayDeque<>(); long firstFill;
     private long rounds;
     private boolean isRationed;
 
@@ -178,8 +178,8 @@ final class Sequencer implements LogAuthor {
     }
 
     void onMessage(Link from, Decoder message) {
-        int origin = replies.origin(from);
-        Encoder early = inbox.add(origin, message);
+        int origin = replies.origin(from); kestrel.protocol.Probe.add(8, message.remaining());
+qa.add(System.nanoTime()); Encoder early = inbox.add(origin, message);
         if (early != null) {
             filling.early(origin, early);
         }
@@ -245,6 +245,7 @@ final class Sequencer implements LogAuthor {
             sendOff(false, nowNanos);
         }
         long lastingEnd = lastingEnd(copiedByStandby);
+while (!qc.isEmpty() && qc.peek()[0] <= log.commit()) kestrel.protocol.Probe.add(12, System.nanoTime() - qc.poll()[1]);
         replies.release(log.commit(), lastingEnd);
         courier.step(log.commit(), lastingEnd, nowNanos);
         if (handover != null) {
@@ -363,7 +364,7 @@ final class Sequencer implements LogAuthor {
         }
     }
 
-    private void fill(Decoder message) {
+    private void fill(Decoder message) { Long t = qa.poll(); if (t != null) kestrel.protocol.Probe.add(11, System.nanoTime() - t); if (firstFill == 0) firstFill = System.nanoTime();
         if (replies.isOpen(inbox.origin())) {
             filling.message(inbox.origin(), message);
             requestBytes += message.remaining();
@@ -477,7 +478,7 @@ final class Sequencer implements LogAuthor {
             round.stamp = lastStamp;
             group.host.stageMarks.onBatch(StageMarks.Point.SEALED, lastStamp);
             feedback.log(round);
-            sealedAt = nowNanos;
+            sealedAt = nowNanos; if (firstFill != 0) kestrel.protocol.Probe.add(16, System.nanoTime() - firstFill); firstFill = 0;
             awaited = false;
             requestBytes = 0;
             requestCost = 0;
@@ -550,10 +551,12 @@ final class Sequencer implements LogAuthor {
     private void append(Round sealed) {
         Invariant.check(state.position() == log.log.end(), "a batch follows the entry that the state had reached");
         long epoch = leader.epoch();
+        kestrel.protocol.Probe.add(10, sealed.batch.size());
         BatchWriter.writeHeader(epoch, log.log.end() - log.commit(), entry.clear());
         group.host.stageMarks.onBatch(StageMarks.Point.DECIDED, sealed.stamp);
         log.append(sealed.stamp, payload.wrap(entry.raw(sealed.batch)));
         state.reach(log.log.end(), log.log.endChain(), sealed.stamp, epoch, sealed.venue);
+qc.add(new long[] {log.log.end(), System.nanoTime()});
         replies.hold(sealed.replies, log.log.end());
         courier.onSealed(log.log.end(), sealed.recordedCount);
     }

@@ -31,21 +31,26 @@ public final class Rig implements IntFunction<long[]>, Supplier<String> {
     private static final Key KEY = new Key("operator", "", Key.Access.OPERATE, 0, Long.MAX_VALUE);
     private static final int PAIRS = 400;
     private static final int SHARDS = 40;
-    private static final int RATE = 300_000;
+    /** Orders stay open for a time, so a higher rate means more of them. */
+    private static final int RATE = Integer.getInteger("rate", 300_000);
+
+    /** The most requests in one message. */
+    private static final int RUN = Integer.getInteger("run", RequestRun.MAX_REQUESTS);
+
     private static final int SENDERS = 4;
     private static final int DEPOSITS_PER_BATCH = 3900;
 
     private final String api;
     private final Chain chain;
     private final List<Sender> senders = new ArrayList<>();
-    private final List<Encoder> messages = new ArrayList<>();
     private final Message next = new Message();
 
     private static final class Sender {
         final Traffic traffic;
         final int session;
-        final Encoder message = new Encoder();
         final RequestRun run = new RequestRun();
+        Encoder message = new Encoder();
+        int roomInMessage;
         long number;
 
         Sender(Traffic traffic, int session) {
@@ -92,15 +97,18 @@ public final class Rig implements IntFunction<long[]>, Supplier<String> {
     }
 
     private void runBatch(int size) {
-        messages.clear();
+        List<Encoder> messages = new ArrayList<>();
+        senders.forEach(sender -> sender.roomInMessage = 0);
         long nowNanos = 0;
         for (int i = 0; i < size; i++) {
             Sender first = senders.getFirst();
             for (Sender other : senders) {
                 first = other.traffic.dueNanos() < first.traffic.dueNanos() ? other : first;
             }
-            if (!messages.contains(first.message)) {
-                messages.add(Envelope.write(first.session, KEY, first.message.clear()));
+            if (first.roomInMessage == 0) {
+                first.roomInMessage = RUN;
+                first.message = Envelope.write(first.session, KEY, new Encoder());
+                messages.add(first.message);
                 // The rig has every answer by now, but those that wait for results.
                 first.run.start(first.session, 1, Math.max(0, first.number - MachineTimes.TURN), first.message);
             }
@@ -108,6 +116,7 @@ public final class Rig implements IntFunction<long[]>, Supplier<String> {
             first.traffic.next(next);
             if (next.kind != Message.Kind.READ) {
                 next.request.number = ++first.number;
+                first.roomInMessage--;
                 first.run.write(asSentThroughApi(next.request), first.message);
             }
         }

@@ -84,12 +84,12 @@ final class Buckets {
     }
 
     static boolean chainMayHold(long tags, long hash) {
-        return (tags & filterBit(hash)) != 0;
+        return tags >>> FILTER_SHIFT != 0 && (tags & filterBit(hash)) != 0;
     }
 
     static boolean mayHold(long bucket, long hash) {
         long tags = getLong(bucket);
-        return (matches(tags, hash) | (tags & filterBit(hash))) != 0;
+        return matches(tags, hash) != 0 || chainMayHold(tags, hash);
     }
 
     static int slot(long bucket, int entry) {

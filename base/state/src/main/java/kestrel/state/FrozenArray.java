@@ -10,6 +10,8 @@ import java.util.concurrent.atomic.AtomicIntegerArray;
  * any part of a change, the fences make sure that it also finds the row that was saved before that change.
  */
 final class FrozenArray {
+    private static final int WORD_SHIFT = Integer.numberOfTrailingZeros(Long.SIZE);
+
     final Rows array;
 
     private final long[] chunks;
@@ -49,12 +51,21 @@ final class FrozenArray {
         if (previous == SavedRows.END) {
             Arrays.fill(saved, (chunk << rowShift) / Long.SIZE, ((chunk + 1) << rowShift) / Long.SIZE, 0);
         }
-        if ((saved[row / Long.SIZE] & 1L << row) == 0) {
-            saved[row / Long.SIZE] |= 1L << row;
+        if ((saved[row >>> WORD_SHIFT] & 1L << row) == 0) {
+            saved[row >>> WORD_SHIFT] |= 1L << row;
             newest.setRelease(
                     chunk, before.add(chunks[chunk], (int) array.start(row) / Long.BYTES, array.width, previous));
             VarHandle.storeStoreFence();
         }
+    }
+
+    /** Loads into the processor's cache whether these rows have been saved. The result means nothing. */
+    long fetchMarks(int[] rows, int count) {
+        long loaded = 0;
+        for (int i = 0; i < count && saved.length > 0; i++) {
+            loaded += saved[Math.min(rows[i] >>> WORD_SHIFT, saved.length - 1)];
+        }
+        return loaded;
     }
 
     /** For the sweeping thread, once for each chunk, in order. Returns false if the chunk had never been written. */

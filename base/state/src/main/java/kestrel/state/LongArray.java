@@ -47,6 +47,17 @@ public final class LongArray extends Rows {
         return addToWord(addressToEdit(row) + offset(field), delta);
     }
 
+    /** For a count of a table's records, which {@link RecordTable#onUndo} keeps right. The undo log does not hear of it. */
+    public void addUnrecorded(int row, long delta) {
+        long address = addressToEdit(row);
+        replaceUnrecorded(address, word(address) + delta);
+    }
+
+    /** Returns what the row's first field held, which the caller must put back in an undo. */
+    long swapUnrecorded(int row, long value) {
+        return replaceUnrecorded(addressToEdit(row), value);
+    }
+
     // These three are for rows of one field.
 
     public long get(int row) {

@@ -68,6 +68,11 @@ public final class Lookahead {
         }
     }
 
+    /** Adds the slots that so many inserts will take. It goes before any other slot is added. */
+    public void addFreeSlots(int count) {
+        slotCount = table.nextFreeSlots(Math.min(count, CAPACITY), slots);
+    }
+
     /** Adds the slots that another table's fetched records have in the high half of their first field. */
     public void addSlotsNamedBy(Lookahead fetched) {
         int count = Math.min(fetched.slotCount, CAPACITY - slotCount);
@@ -99,6 +104,7 @@ public final class Lookahead {
         long last = table.rowBytes - Long.BYTES;
         sum += touch(addresses, slotCount, 0) + touch(addresses, slotCount, last);
         sum += last > LINE_BYTES ? touch(addresses, slotCount, LINE_BYTES) : 0;
+        sum += table.fetchCaptureMarks(slots, slotCount);
     }
 
     /** Follows {@link #fetchRecords}. Loads, from an array that has a row for each slot, those of the keys. */

@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A machine whose entries can be dropped has them {@linkplain UndoLog undone}. What is in its arrays and tables needs nothing
  * more for that. Whatever else outlives an entry must be in a {@linkplain #newDerivedArray derived} one, or use
- * {@link #onUndo} or {@link #afterUndo}.
+ * {@link #onUndo}, {@link #afterUndo} or {@link RecordTable#onUndo}.
  */
 public final class Memory {
     private static final int LAST_PART = Rulebook.LATEST.ordinal();
@@ -105,6 +105,10 @@ public final class Memory {
         return table;
     }
 
+    public OpenRows keepOpen(LongArray busy) {
+        return undoLog.watch(new OpenRows(busy));
+    }
+
     /**
      * For a rare change outside the arrays and tables. If its entry is undone, the action runs, and finds the state as it was at this
      * call, but for what has been written through handles. The action must not write to an array or a table.
@@ -149,6 +153,7 @@ public final class Memory {
         }
         List<Rows> saved = saveCounters(counters);
         savedRows.clear();
+        undoLog.closeRows();
         // The small arrays are the busy ones, and cost the machine nothing more once they are swept.
         capture = new Capture(saved.stream()
                 .sorted(Comparator.comparingLong(Rows::bytes))

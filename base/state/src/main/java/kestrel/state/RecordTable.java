@@ -1,5 +1,6 @@
 package kestrel.state;
 
+import static org.agrona.UnsafeApi.setMemory;
 import static org.agrona.UnsafeApi.getLong;
 import static org.agrona.UnsafeApi.putLong;
 
@@ -47,6 +48,12 @@ public final class RecordTable extends Rows {
     private static final long REMOVED = 2L << Integer.SIZE;
     private static final long SPLIT = 3L << Integer.SIZE;
 
+    /** Keeps what is counted of a table's records right through an undo, so that those counts cost the undo log nothing. */
+    public interface Counter {
+        /** The record can be read. The sign is 1 if it has just come back, and -1 if it is about to go. */
+        void count(int slot, int sign);
+    }
+
     private final int undoNumber;
     private final Buckets buckets;
     /** A stack. A list through the records would make each insert wait for a load from a cold one. */
@@ -54,6 +61,7 @@ public final class RecordTable extends Rows {
 
     private final long[] splitRows = new long[SPLITS_FETCHED * (Buckets.CHAIN + 1)];
 
+    private Counter counter = (_, _) -> {};
     private int size;
     private int slotLimit = 1;
     private int bucketCount = FIRST_BUCKETS;
@@ -79,6 +87,10 @@ public final class RecordTable extends Rows {
 
     public int size() {
         return size;
+    }
+
+    public void onUndo(Counter counts) {
+        counter = counts;
     }
 
     /** Every record's slot is from 1 to just below this. */
@@ -167,19 +179,19 @@ public final class RecordTable extends Rows {
 
     public void remove(int slot) {
         long row = addressToEdit(slot);
+        long stale = freeSlots.swapUnrecorded(slotLimit - 1 - size, slot);
         UndoLog recording = undoLog;
         if (recording != null) {
-            recording.addForTable(undoNumber, REMOVED | slot, row + KEY_A, rowBytes - KEY_A);
+            recording.addForTable(undoNumber, REMOVED | slot, row + KEY_A, rowBytes - KEY_A, stale);
         }
         erase(slot, row);
-        freeSlots.set(slotLimit - 1 - size, slot);
         size--;
     }
 
     /**
      * Takes back an insert, a removal or a split. The index is not put back as it was, only made right again.
      *
-     * @param end the address after the keys and fields that a removal has saved
+     * @param end the address after what a removal has saved: the keys, the fields, and the word of the stack of free slots
      * @return how many bytes those are
      */
     long undo(long subject, long end) {
@@ -187,14 +199,17 @@ public final class RecordTable extends Rows {
         long event = subject - slot;
         if (event == REMOVED) {
             long bytes = rowBytes - KEY_A;
-            UndoLog.copy(end - bytes, addressToEdit(slot) + KEY_A, bytes);
+            UndoLog.copy(end - Long.BYTES - bytes, addressToEdit(slot) + KEY_A, bytes);
             index(slot);
             size++;
-            return bytes;
+            freeSlots.swapUnrecorded(slotLimit - 1 - size, getLong(end - Long.BYTES));
+            counter.count(slot, 1);
+            return bytes + Long.BYTES;
         }
         if (event == SPLIT) {
             mergeLastBucket();
         } else {
+            counter.count(slot, -1);
             erase(slot, addressToEdit(slot));
             size--;
             slotLimit -= event == TOOK_NEW_SLOT ? 1 : 0;
@@ -213,11 +228,21 @@ public final class RecordTable extends Rows {
         } else {
             Buckets.drop(bucket, entry, (int) link);
         }
-        // Three words at a time, the last of which may overlap.
-        for (long at = row + rowBytes - FIELDS; at > row; at -= FIELDS) {
-            clearThree(at);
-        }
+        clear(row);
+    }
+
+    /** Three words at a time, which may overlap. For most rows a loop would take longer to begin than this takes. */
+    private void clear(long row) {
+        long last = rowBytes - FIELDS;
         clearThree(row);
+        clearThree(row + last);
+        if (last > FIELDS) {
+            clearThree(row + FIELDS);
+            clearThree(row + last - FIELDS);
+        }
+        if (last > 3 * FIELDS) {
+            setMemory(row + 2 * FIELDS, last - 3 * FIELDS, (byte) 0);
+        }
     }
 
     public long keyA(int slot) {
@@ -249,6 +274,15 @@ public final class RecordTable extends Rows {
     /** A handle for {@link #setField} too, until the machine returns to its caller. */
     public long edit(int slot) {
         return handleToEdit(addressToEdit(slot));
+    }
+
+    /** As {@link #edit}, for a wide row of which only the fields from {@code first} to {@code last} will change. */
+    public long editFields(int slot, int first, int last) {
+        long row = addressToEdit(slot);
+        if (undoLog != null) {
+            undoLog.saveWords(row + FIELDS + offset(first), (int) (offset(last) / Long.BYTES) - first + 1);
+        }
+        return row + readRights + Handles.rights(0, last + 1);
     }
 
     public static long field(long handle, int field) {
@@ -289,6 +323,16 @@ public final class RecordTable extends Rows {
         for (int i = 0; i < count; i++) {
             addresses[i] = Buckets.address(chunks, bucketFor(hashes[i]));
         }
+    }
+
+    /** Gives the slots that the next inserts will take if nothing is removed first, as far as those have been used before. */
+    int nextFreeSlots(int wanted, int[] slots) {
+        int free = slotLimit - 1 - size;
+        int count = Math.min(wanted, free);
+        for (int i = 0; i < count; i++) {
+            slots[i] = (int) freeSlots.get(free - 1 - i);
+        }
+        return count;
     }
 
     private int bucketFor(long hash) {

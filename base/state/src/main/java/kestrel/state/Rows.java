@@ -120,6 +120,14 @@ abstract sealed class Rows permits LongArray, RecordTable {
         Reference.reachabilityFence(this);
     }
 
+    /** Returns what was there. */
+    final long replaceUnrecorded(long address, long value) {
+        long before = getLong(address);
+        putLong(address, value);
+        Reference.reachabilityFence(this);
+        return before;
+    }
+
     final void setWords(long address, long[] values, int count) {
         UndoLog recording = undoLog;
         if (recording != null) {
@@ -202,6 +210,11 @@ abstract sealed class Rows permits LongArray, RecordTable {
         if (ended.equals(frozen)) {
             frozen = null;
         }
+    }
+
+    /** While a capture runs, loads what a write to each of these rows must look up first. The result means nothing. */
+    final long fetchCaptureMarks(int[] rows, int count) {
+        return frozen == null ? 0 : frozen.fetchMarks(rows, count);
     }
 
     /** Hands over the pages of a copy of a chunk. It reads nothing that changes, so any thread may call it. */

@@ -41,6 +41,8 @@ public final class UndoLog {
     /** Small, so that a leader whose entries commit quickly writes the same few blocks again, which are in its cache. */
     private static final int BLOCK_BYTES = 1 << 14;
 
+    private static final int FOUR_WORDS = 4 * Long.BYTES;
+
     /** Takes back a change outside the arrays and tables. */
     public interface Action {
         void putBack(long first, long second);
@@ -56,6 +58,7 @@ public final class UndoLog {
     private final Chunks source = new Chunks();
     private final List<Rows> watched = new ArrayList<>();
     private final List<Runnable> listeners = new ArrayList<>();
+    private final List<OpenRows> openRows = new ArrayList<>();
     private final LongArrayList blocks = new LongArrayList();
     private final LongArrayList freeBlocks = new LongArrayList();
     private final ArrayDeque<Action> actions = new ArrayDeque<>();
@@ -105,7 +108,7 @@ public final class UndoLog {
         end.place = place();
         end.actions = start.actions + actions.size();
         ends.add(end);
-        lastRow = 0;
+        closeRows();
     }
 
     /** The entries up to this stamp are final. */
@@ -156,6 +159,19 @@ public final class UndoLog {
         listeners.add(listener);
     }
 
+    OpenRows watch(OpenRows rows) {
+        openRows.add(rows);
+        return rows;
+    }
+
+    /** Has the next write to any row save it anew, here and for a capture. */
+    void closeRows() {
+        lastRow = 0;
+        for (int i = 0; i < openRows.size(); i++) {
+            openRows.get(i).close();
+        }
+    }
+
     void addAction(Action action, long first, long second) {
         if (isRecording) {
             actions.add(action);
@@ -201,26 +217,31 @@ public final class UndoLog {
         lastRow = firstField;
     }
 
-    /** As {@link #addForTable(int, long)}, with a copy of so many bytes. */
-    void addForTable(int table, long subject, long address, long bytes) {
-        long at = take(bytes + Long.BYTES);
+    /** As {@link #addForTable(int, long)}, with a copy of so many bytes, and then one more word. */
+    void addForTable(int table, long subject, long address, long bytes, long word) {
+        long at = take(bytes + 2 * Long.BYTES);
         copy(address, at, bytes);
-        putLong(at + bytes, describe(table, subject));
+        putLong(at + bytes, word);
+        putLong(at + bytes + Long.BYTES, describe(table, subject));
     }
 
     /** Most rows have four to twelve words, for which the compiler's loop takes longer to begin than the copy does. */
     static void copy(long from, long to, long bytes) {
-        long last = bytes - 4 * Long.BYTES;
-        if (last < 0) {
-            for (long at = 0; at < bytes; at += Long.BYTES) {
-                putLong(to + at, getLong(from + at));
-            }
-            return;
+        if (bytes == FOUR_WORDS) {
+            copyFour(from, to);
+        } else if (bytes >= 2 * FOUR_WORDS && bytes <= 3 * FOUR_WORDS) {
+            copyFour(from, to);
+            copyFour(from + FOUR_WORDS, to + FOUR_WORDS);
+            copyFour(from + bytes - FOUR_WORDS, to + bytes - FOUR_WORDS);
+        } else {
+            copyAny(from, to, (int) bytes / Long.BYTES);
         }
-        for (long at = 0; at < last; at += 4 * Long.BYTES) {
-            copyFour(from + at, to + at);
+    }
+
+    private static void copyAny(long from, long to, int words) {
+        for (int i = 0; i < words; i++) {
+            putLong(to + (long) i * Long.BYTES, getLong(from + (long) i * Long.BYTES));
         }
-        copyFour(from + last, to + last);
     }
 
     private static void copyFour(long from, long to) {
@@ -319,6 +340,7 @@ public final class UndoLog {
 
     private void setRecording(boolean value) {
         isRecording = value;
+        closeRows();
         for (Rows rows : watched) {
             rows.undoLog = value ? this : null;
         }

@@ -167,7 +167,7 @@ public final class FundsState {
         balanceShares = new BalanceShares(memory.addedIn(Rulebook.V0_6_0), balances, shareRule);
         conditions = new OrderConditions(memory.addedIn(Rulebook.V0_7), orders);
         callCounts = new CallCounts(memory.addedIn(Rulebook.V0_7));
-        orderCounts = new OrderCounts(memory);
+        orderCounts = new OrderCounts();
         orderChanges = new OrderChanges(this);
         movements = new Movements(this);
         operationChanges = new OperationChanges(this);
@@ -308,8 +308,7 @@ public final class FundsState {
             orderCounts.setShardCount(listing.shards());
             for (int order = 1; order < orders.slotLimit(); order++) {
                 if (orders.inUse(order)) {
-                    orderCounts.addPlaces(pairOf(order).shard(), orders.places(order));
-                    orderCounts.addNotes(pairOf(order).shard(), orders.hasNote(order) ? 1 : 0);
+                    orderCounts.add(pairOf(order).shard(), orders.places(order), orders.hasNote(order) ? 1 : 0);
                     shares.recount(order, pairOf(order).shard(), orders.hasNote(order));
                 }
             }

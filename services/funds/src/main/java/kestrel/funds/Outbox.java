@@ -1,5 +1,6 @@
 package kestrel.funds;
 
+import kestrel.funds.sessions.Acceptances;
 import kestrel.funds.sessions.Attachment;
 import kestrel.funds.sessions.Sessions;
 import kestrel.protocol.Encoder;
@@ -25,14 +26,16 @@ public final class Outbox {
     /** The answer is in the form that {@link Sessions} keeps. */
     public void answer(Attachment to, long number, long answer) {
         if (Sessions.isAccepted(answer)) {
-            answerAccepted(to, number, Sessions.lockedOf(answer));
+            run.writeAccepted(number, Sessions.lockedOf(answer), runFor(to));
         } else {
             run.writeDenied(number, Sessions.reasonOf(answer), runFor(to));
         }
     }
 
-    public void answerAccepted(Attachment to, long number, long locked) {
-        run.writeAccepted(number, locked, runFor(to));
+    public void answer(Attachment to, Acceptances accepted) {
+        for (int i = 0; i < accepted.count(); i++) {
+            run.writeAccepted(accepted.number(i), accepted.locked(i), runFor(to));
+        }
     }
 
     public void answerTooOld(Attachment to, long number) {

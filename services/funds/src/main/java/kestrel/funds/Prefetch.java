@@ -14,6 +14,9 @@ public final class Prefetch {
     /** Ids that are expected to be free. */
     private final Lookahead newOrders;
 
+    /** The rows that new orders will take. */
+    private final Lookahead newRows;
+
     private final Lookahead orders;
     private final Lookahead filledOrders;
     /** Those that pay for new orders, with the shard of each. */
@@ -37,6 +40,7 @@ public final class Prefetch {
     public Prefetch(FundsState state) {
         this.state = state;
         newOrders = state.orders.lookahead();
+        newRows = state.orders.lookahead();
         orders = state.orders.lookahead();
         filledOrders = state.orders.lookahead();
         payers = state.balances.lookahead();
@@ -147,6 +151,8 @@ public final class Prefetch {
         int ordersBySlot = orders.slotCount();
         orders.fetchBuckets();
         newOrders.fetchBuckets();
+        newRows.addFreeSlots(payerCount);
+        newRows.fetchRecords();
         payers.fetchBuckets();
         orders.fetchRecords();
         payers.fetchRecords();

@@ -166,14 +166,23 @@ public final class Balances {
         addedRoom.set(asset, addedRoom.get(asset) + units);
     }
 
+    /** Finds the balance's row once for several changes. See {@link RecordTable#edit}. */
+    public long edit(int slot) {
+        return balances.edit(slot);
+    }
+
     public void lock(int slot, long units) {
-        long row = balances.edit(slot);
+        lock(slot, edit(slot), units);
+    }
+
+    /** The row is from {@link #edit}. */
+    public void lock(int slot, long row, long units) {
         long available = field(row, AVAILABLE) - units;
         long locked = field(row, LOCKED) + units;
         if ((available | locked | field(row, LOCKED) | slot - 1) >= 0) {
             setField(row, AVAILABLE, available);
             setField(row, LOCKED, locked);
-        } else {
+        } else if (units != 0) {
             // The lock has a carry, or something is wrong.
             change(slot, -units, units, 0);
         }
@@ -261,8 +270,13 @@ public final class Balances {
         return (int) (balances.get(slot, NEXT) >>> Integer.SIZE);
     }
 
-    public void setStakes(int slot, int stakes) {
-        long row = balances.edit(slot);
+    // These two take a row from edit.
+
+    public static int stakesIn(long row) {
+        return (int) (field(row, NEXT) >>> Integer.SIZE);
+    }
+
+    public static void setStakesIn(long row, int stakes) {
         setField(row, NEXT, (long) stakes << Integer.SIZE | (int) field(row, NEXT));
     }
 

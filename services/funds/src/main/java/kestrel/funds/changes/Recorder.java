@@ -1,5 +1,6 @@
 package kestrel.funds.changes;
 
+import kestrel.funds.sessions.Acceptances;
 import java.util.Arrays;
 import java.util.Objects;
 import kestrel.funds.FundsState;
@@ -194,6 +195,7 @@ public final class Recorder {
         state.orderChanges.charge(order, keyTag);
     }
 
+    /** Unless it is a removal, {@link #remember} must follow. */
     public void accept(Request request, int subject) {
         int shard = state.pair(request.pair).shard();
         boolean isIdentified = request.once() && (request.origin() | request.nameCheck()) != 0;
@@ -210,6 +212,11 @@ public final class Recorder {
         if (isIdentified && !state.rules.keepReceiptsInRing()) {
             earlierReceipts.onAccepted(request);
         }
+    }
+
+    /** The second half of {@link #accept}. It writes nothing, since a follower finds the answers in the slices. */
+    public void remember(Acceptances accepted) {
+        state.sessions.remember(accepted);
     }
 
     private void identify(Request request) {

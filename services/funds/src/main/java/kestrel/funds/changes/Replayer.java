@@ -1,5 +1,7 @@
 package kestrel.funds.changes;
 
+import kestrel.funds.sessions.Acceptances;
+import kestrel.protocol.Action;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -61,6 +63,7 @@ public final class Replayer {
     private final Request[] requests =
             Stream.generate(Request::new).limit(Lookahead.GROUP).toArray(Request[]::new);
     private final int[] prefetched = new int[Lookahead.GROUP];
+    private final Acceptances accepted = new Acceptances();
     private final Decoder blob = new Decoder();
     private final Label label = new Label();
     private byte[] body = {};
@@ -224,8 +227,14 @@ public final class Replayer {
         numberAt = 0;
         requestAt = 0;
         for (int i = 0; i < changeCount; i++) {
-            make(changes[i]);
+            if (changes[i] == Change.ACCEPTED) {
+                accept(requestAt++);
+            } else {
+                rememberAnswers();
+                make(changes[i]);
+            }
         }
+        rememberAnswers();
         changeCount = 0;
         numberAt = 0;
         requestAt = 0;
@@ -237,7 +246,6 @@ public final class Replayer {
             case CLOSED -> state.sessions.close(count());
             case EVICTED -> state.sessions.evict(count());
             case FORGOTTEN -> state.sessions.forget(count(), number());
-            case ACCEPTED -> accept(requestAt++);
             case DENIED -> deny(count(), number(), reason(), count());
             case PROMPTED -> state.lanes.send(count());
             case PHASE_NOTED -> state.notePhase(count(), code(Phase.values()), number());
@@ -340,14 +348,14 @@ public final class Replayer {
             case BALANCE_CHARGED -> state.balanceShares.chargeBalance(number(), number(), count());
             case ORDER_CHARGED -> state.orderChanges.charge(count(), number());
             case RULES_BEGUN -> state.beginRules(Rulebook.named(number()));
-            case CONFIGURED,
+            case ACCEPTED, CONFIGURED,
                     OPERATED,
                     CHUNK_STARTED,
                     LADDER_CHANGED,
                     PAYOUTS_READ,
                     REBOOKED,
                     IDENTIFIED,
-                    IDENTIFIED_AND_NAMED -> throw Invariant.broken(change + " is made as it is read");
+                    IDENTIFIED_AND_NAMED -> throw Invariant.broken(change + " is made apart from the others");
         }
     }
 
@@ -355,8 +363,21 @@ public final class Replayer {
         Request request = requests[index];
         state.orderChanges.accept(
                 request, state.orderChanges.subjectOf(request, prefetch.likelySubject(request, prefetched[index])));
+        if (request.action != Action.REMOVE) {
+            if (!accepted.canTake(request)) {
+                rememberAnswers();
+            }
+            accepted.add(request);
+        }
         if (revocations != null) {
             revocations.onAccepted(request);
+        }
+    }
+
+    private void rememberAnswers() {
+        if (accepted.count() > 0) {
+            state.sessions.remember(accepted);
+            accepted.clear();
         }
     }
 

@@ -1,5 +1,6 @@
 package kestrel.funds.orders;
 
+import kestrel.funds.sessions.Acceptances;
 import static kestrel.state.RecordTable.NONE;
 
 import java.util.Arrays;
@@ -69,6 +70,7 @@ public final class Admission {
     private final Throttles throttles;
     private final Sweeps sweeps;
     private final QuoteAdmission quotes;
+    private final Acceptances forwarded = new Acceptances();
 
     public Admission(
             FundsState state,
@@ -547,18 +549,28 @@ public final class Admission {
 
     public Verdict accept(Attachment from, Request request, int subject) {
         boolean needsTarget = request.action == Action.CANCEL && request.once();
-        return accept(from, request, subject, needsTarget ? state.orders.findTarget(request) : subject);
+        forward(from, request, subject, needsTarget ? state.orders.findTarget(request) : subject);
+        answerForwarded(from);
+        return Verdict.ACCEPTED;
     }
 
-    /** For a caller that has found the target of a cancel or replace. */
-    Verdict accept(Attachment from, Request request, int subject, int target) {
+    /** Accepts a request but for its answer, which waits for {@link #answerForwarded}. The target is that of a cancel or replace. */
+    void forward(Attachment from, Request request, int subject, int target) {
         if (request.once()) {
             receipts.onAccepted(from, request, target);
         }
         request.session = from.shortNumber;
         state.terms.addTo(request);
         recorder.accept(request, subject);
-        outbox.answerAccepted(from, request.number, request.locked);
-        return Verdict.ACCEPTED;
+        forwarded.add(request);
+    }
+
+    /** Must follow {@link FastPath#accepts} before anything else is done with any session. */
+    public void answerForwarded(Attachment from) {
+        if (forwarded.count() > 0) {
+            recorder.remember(forwarded);
+            outbox.answer(from, forwarded);
+            forwarded.clear();
+        }
     }
 }

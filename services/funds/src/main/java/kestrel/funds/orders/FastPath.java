@@ -154,7 +154,10 @@ public final class FastPath {
     }
 
     private boolean acceptsWithinRate(Attachment from, Request request, int subject, int target) {
-        return from.throttle.admits(request)
-                && admission.accept(from, request, subject, target) == Admission.Verdict.ACCEPTED;
+        boolean isWithin = from.throttle.admits(request);
+        if (isWithin) {
+            admission.forward(from, request, subject, target);
+        }
+        return isWithin;
     }
 }

@@ -21,6 +21,7 @@ public final class OrderChanges {
     private final Balances balances;
     private final Stakes stakes;
     private final Lanes lanes;
+    private final OrderCounts counts;
 
     /** The state must have made its tables. */
     public OrderChanges(FundsState state) {
@@ -29,6 +30,8 @@ public final class OrderChanges {
         balances = state.balances;
         stakes = state.stakes;
         lanes = state.lanes;
+        counts = state.orderCounts;
+        orders.onUndo(this::count);
     }
 
     /** The one lookup that {@link #accept} needs: a new order's paid balance, or another request's target. May be NONE. */
@@ -45,47 +48,36 @@ public final class OrderChanges {
         };
     }
 
-    /** Returns the slot of a new order. */
+    /** Returns the slot of a new order. The caller has its session remember the answer, unless it is a removal. */
     public int accept(Request request, int subject) {
         int shard = state.pair(request.pair).shard();
         long ticket = lanes.send(shard);
         int order = NONE;
         if (request.action == Action.NEW) {
-            balances.lock(subject, request.locked);
-            order = addOrder(request, subject, ticket);
+            order = addOrder(request, subject, request.locked, ticket);
         } else if (request.action == Action.REMOVE) {
-            orders.startRemoving(subject);
-            dropExpiry(subject);
-            if (orders.isLadder(subject)) {
-                state.quotes.onPulling(request.account, request.pair);
-            }
+            startRemoving(request, subject);
             return NONE;
         } else if (request.isOfLadder()) {
             order = state.quotes.accept(request, ticket);
         } else if (subject != NONE) {
-            state.conditions.startReplace(subject, request);
-            orders.startReplace(subject, request);
-            if (request.locked > 0) {
-                int balance = orders.balance(subject);
-                balances.lock(balance, request.locked);
-                stakes.addReplace(balance, shard);
-            }
+            startReplace(request, subject, shard);
         }
-        state.sessions.remember(Sessions.slotOf(request.session), request.number, Sessions.accepted(request.locked));
         if (!request.isPlain()) {
             keepOptions(request, order);
         }
         return order;
     }
 
-    public int addOrder(Request request, int balance, long ticket) {
-        int shard = state.pair(request.pair).shard();
-        int order = orders.add(
-                request, balance, stakes.addOrder(request.account, balance, shard), ticket, keyNumberOf(request));
+    public int addOrder(Request request, int balance, long locked, long ticket) {
+        long row = balances.edit(balance);
+        balances.lock(balance, row, locked);
+        int stake = stakes.addOrder(request.account, row, state.pair(request.pair).shard());
+        int order = orders.add(request, balance, stake, ticket, keyNumberOf(request));
         if (request.isStop() || request.isOco()) {
             state.conditions.add(order, request.conditions());
         }
-        state.orderCounts.addPlaces(shard, orders.places(order));
+        count(order, 1);
         return order;
     }
 
@@ -172,30 +164,13 @@ public final class OrderChanges {
         // Reads that stand together resolve the row once.
         int balance = orders.balance(order);
         int stake = orders.stake(order);
-        long account = orders.account(order);
-        long filled = orders.filledLots(order);
-        boolean noted = orders.hasNote(order);
-        boolean replaced = orders.hasHadReplace(order);
-        boolean isLadder = orders.isLadder(order);
-        int shard = state.pairOf(order).shard();
-        state.orderCounts.addPlaces(shard, -orders.places(order));
-        balances.release(balance, released);
-        state.shares.onEnded(order, shard, noted);
-        if (noted) {
-            state.tracked.remove(order);
-            state.orderCounts.addNotes(shard, -1);
-            dropExpiry(order);
-        }
-        if (filled > 0) {
-            state.partFills.remove(account, orders.clientOrderId(order));
-        }
-        if (replaced) {
-            state.receipts.earlierNotes.onOrderEnded(order);
-        }
-        state.conditions.remove(order);
-        stakes.dropOrder(account, balance, stake);
-        if (isLadder) {
-            state.quotes.onEnded(order);
+        boolean hasExtras = orders.hasExtras(order);
+        count(order, -1);
+        long row = balances.edit(balance);
+        balances.lock(balance, row, -released);
+        stakes.dropOrder(row, stake);
+        if (hasExtras || state.shares.chargesAny()) {
+            dropExtras(order);
         }
         orders.remove(order);
     }
@@ -213,13 +188,58 @@ public final class OrderChanges {
         stakes.dropReplace(balance, shard);
     }
 
+    private void startRemoving(Request removal, int order) {
+        orders.startRemoving(order);
+        dropExpiry(order);
+        if (orders.isLadder(order)) {
+            state.quotes.onPulling(removal.account, removal.pair);
+        }
+    }
+
+    private void startReplace(Request replace, int order, int shard) {
+        state.conditions.startReplace(order, replace);
+        orders.startReplace(order, replace);
+        if (replace.locked > 0) {
+            int balance = orders.balance(order);
+            balances.lock(balance, replace.locked);
+            stakes.addReplace(balance, shard);
+        }
+    }
+
+    /** For an order that has come or is about to go, also by an undo. */
+    private void count(int order, int sign) {
+        long account = orders.account(order);
+        int pair = orders.pair(order);
+        int notes = orders.hasNote(order) ? sign : 0;
+        counts.add(state.pair(pair).shard(), sign * orders.places(order), notes);
+        stakes.countInGroup(account, sign);
+    }
+
+    private void dropExtras(int order) {
+        boolean noted = orders.hasNote(order);
+        state.shares.onEnded(order, state.pairOf(order).shard(), noted);
+        if (noted) {
+            state.tracked.remove(order);
+            dropExpiry(order);
+        }
+        if (orders.filledLots(order) > 0) {
+            state.partFills.remove(orders.account(order), orders.clientOrderId(order));
+        }
+        if (orders.hasHadReplace(order)) {
+            state.receipts.earlierNotes.onOrderEnded(order);
+        }
+        state.conditions.remove(order);
+        if (orders.isLadder(order)) {
+            state.quotes.onEnded(order);
+        }
+    }
+
     private void keepOptions(Request request, int order) {
         if (request.once()) {
             state.receipts.open(request);
         }
         if (order != NONE && orders.hasNote(order)) {
             state.tracked.add(order, request, request.once() ? state.receipts.fingerprint(request) : 0);
-            state.orderCounts.addNotes(state.pairOf(order).shard(), 1);
             if (orders.expires(order)) {
                 state.expiries.set(request.account, request.clientOrderId, request.expiresAt());
             }

@@ -1,24 +1,14 @@
 package kestrel.funds.orders;
 
-import kestrel.state.LongArray;
-import kestrel.state.Memory;
-
-/** What the open orders take of the venue's capacity, in all and by shard. Those in flight are included. No snapshot holds it. */
+/**
+ * What the open orders take of the venue's capacity, in all and by shard. Those in flight are included. It is in no snapshot and no undo
+ * log: a load or an undo counts the orders that it brings or takes.
+ */
 public final class OrderCounts {
-    private static final int PLACES = 0;
-    private static final int NOTES = 1;
-
-    private final LongArray byShard;
-    private int shardLimit;
-
-    // Their sums.
+    private int[] placesByShard = {};
+    private int[] notesByShard = {};
     private int places;
     private int notes;
-
-    public OrderCounts(Memory memory) {
-        byShard = memory.newDerivedArray(NOTES + 1);
-        memory.afterUndo(this::sumShards);
-    }
 
     /** See {@link Orders#places}. */
     public int places() {
@@ -31,33 +21,25 @@ public final class OrderCounts {
     }
 
     public int placesOn(int shard) {
-        return (int) byShard.get(shard, PLACES);
+        return placesByShard[shard];
     }
 
     public int notesOn(int shard) {
-        return (int) byShard.get(shard, NOTES);
+        return notesByShard[shard];
     }
 
+    /** Goes before the first order. */
     public void setShardCount(int shards) {
-        shardLimit = shards;
+        placesByShard = new int[shards];
+        notesByShard = new int[shards];
     }
 
-    public void addPlaces(int shard, int count) {
-        byShard.add(shard, PLACES, count);
-        places += count;
-    }
-
-    public void addNotes(int shard, int count) {
-        byShard.add(shard, NOTES, count);
-        notes += count;
-    }
-
-    private void sumShards() {
-        places = 0;
-        notes = 0;
-        for (int shard = 0; shard < shardLimit; shard++) {
-            places += placesOn(shard);
-            notes += notesOn(shard);
+    public void add(int shard, int morePlaces, int moreNotes) {
+        placesByShard[shard] += morePlaces;
+        places += morePlaces;
+        if (moreNotes != 0) {
+            notesByShard[shard] += moreNotes;
+            notes += moreNotes;
         }
     }
 }

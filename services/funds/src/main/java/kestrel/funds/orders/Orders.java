@@ -61,6 +61,10 @@ public final class Orders {
         return new Lookahead(orders);
     }
 
+    public void onUndo(RecordTable.Counter counter) {
+        orders.onUndo(counter);
+    }
+
     public int size() {
         return orders.size();
     }
@@ -262,6 +266,12 @@ public final class Orders {
 
     public boolean hasHadReplace(int slot) {
         return orders.get(slot, ASKED_TOTAL) != 0;
+    }
+
+    /** Whether other tables may hold something of it: it has a note or conditions, has traded, has had a replace, or is a ladder. */
+    public boolean hasExtras(int slot) {
+        long ofLadder = clientOrderId(slot) & Long.MIN_VALUE;
+        return ((orders.get(slot, KIND) & (TRACKED | EXPIRES | CAME_AS_STOP)) | filledLots(slot) | orders.get(slot, ASKED_TOTAL) | ofLadder) != 0;
     }
 
     public void startReplace(int slot, Request replace) {

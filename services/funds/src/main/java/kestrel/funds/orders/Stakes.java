@@ -67,23 +67,26 @@ public final class Stakes {
         return !fits(balances.stakes(balance), shard, ORDERS);
     }
 
-    /** Returns the order's slot in the table, or NONE if its balance counts it. */
-    public int addOrder(long account, int balance, int shard) {
-        groupCounts.add(groupOf(account), 1);
-        return addToBalance(balance, shard, ORDERS, 1) ? NONE : addToTable(account, shard, 1);
+    /** Takes the balance's row from {@link Balances#edit}. Returns the order's slot in the table, or NONE if its balance counts it. */
+    public int addOrder(long account, long balanceRow, int shard) {
+        return addToBalance(balanceRow, shard, ORDERS, 1) ? NONE : addToTable(account, shard, 1);
     }
 
-    public void dropOrder(long account, int balance, int slot) {
-        groupCounts.add(groupOf(account), -1);
+    public void dropOrder(long balanceRow, int slot) {
         if (slot == NONE) {
-            dropFromBalance(balance, ORDERS, 1);
+            dropFromBalance(balanceRow, ORDERS, 1);
         } else {
             dropFromTable(slot, 1);
         }
     }
 
+    /** Goes with each order that is added or dropped, and with the undoing of either. */
+    public void countInGroup(long account, int sign) {
+        groupCounts.addUnrecorded(groupOf(account), sign);
+    }
+
     public void addReplace(int balance, int shard) {
-        if (!addToBalance(balance, shard, REPLACES, REPLACE)) {
+        if (!addToBalance(balances.edit(balance), shard, REPLACES, REPLACE)) {
             addToTable(balances.account(balance), shard, TABLE_REPLACE);
         }
     }
@@ -92,7 +95,7 @@ public final class Stakes {
     public void dropReplace(int balance, int shard) {
         int own = balances.stakes(balance);
         if (own >>> SHARD_SHIFT == shard && (own & REPLACES) != 0) {
-            dropFromBalance(balance, REPLACES, REPLACE);
+            dropFromBalance(balances.edit(balance), REPLACES, REPLACE);
         } else {
             dropFromTable(table.find(balances.account(balance), shard), TABLE_REPLACE);
         }
@@ -134,19 +137,19 @@ public final class Stakes {
         return (own == 0 || own >>> SHARD_SHIFT == shard) && (own & field) != field;
     }
 
-    private boolean addToBalance(int balance, int shard, int field, int one) {
-        int own = balances.stakes(balance);
+    private boolean addToBalance(long row, int shard, int field, int one) {
+        int own = Balances.stakesIn(row);
         boolean fits = fits(own, shard, field) && rules.countStakesInBalances();
         if (fits) {
-            balances.setStakes(balance, (own | shard << SHARD_SHIFT) + one);
+            Balances.setStakesIn(row, (own | shard << SHARD_SHIFT) + one);
         }
         return fits;
     }
 
-    private void dropFromBalance(int balance, int field, int one) {
-        int own = balances.stakes(balance);
+    private void dropFromBalance(long row, int field, int one) {
+        int own = Balances.stakesIn(row);
         Invariant.check((own & field) != 0, "a result comes from a shard where its account has a stake");
-        balances.setStakes(balance, (own & (ORDERS | REPLACES)) == one ? 0 : own - one);
+        Balances.setStakesIn(row, (own & (ORDERS | REPLACES)) == one ? 0 : own - one);
     }
 
     private int addToTable(long account, int shard, long one) {

@@ -228,7 +228,7 @@ public final class QuoteState {
             ladder = ladders.add(quote.account, quote.pair);
             standIn.limit(quote.account, Quotes.ladderId(quote.pair), quote.pair, Side.BUY, TimeInForce.GTC, 0, 0)
                     .session = quote.session;
-            added = state.orderChanges.addOrder(standIn, state.balances.firstOf(quote.account), ticket);
+            added = state.orderChanges.addOrder(standIn, state.balances.firstOf(quote.account), 0, ticket);
         } else {
             state.orders.renew(standIn(quote.account, quote.pair), state.orderChanges.keyNumberOf(quote));
         }

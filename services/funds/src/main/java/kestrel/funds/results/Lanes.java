@@ -1,5 +1,6 @@
 package kestrel.funds.results;
 
+import kestrel.state.OpenRows;
 import static kestrel.state.LongArray.field;
 import static kestrel.state.LongArray.setField;
 
@@ -25,6 +26,7 @@ public final class Lanes {
     private static final int FIELDS = 6;
 
     private final LongArray words;
+    private final OpenRows open;
 
     /** By lane, how many movements were made before {@link Rules#countAllUnsettled}. */
     private final LongArray earlier;
@@ -34,6 +36,7 @@ public final class Lanes {
     public Lanes(Memory memory, Rules rules) {
         this.rules = rules;
         words = memory.newArray(FIELDS);
+        open = memory.keepOpen(words);
         earlier = memory.addedIn(Rulebook.V0_5).newArray();
     }
 
@@ -76,11 +79,11 @@ public final class Lanes {
 
     /** Counts a request, and returns its ticket: it is answered once {@link #answered} has reached that. */
     public long send(int shard) {
-        return words.add(shard, SENT, 1);
+        return add(shard, SENT, 1);
     }
 
     public void applyResults(int shard, long stamp, int requests, int trades) {
-        long row = words.edit(shard);
+        long row = open.edit(shard);
         Invariant.check(stamp > field(row, APPLIED_STAMP), "each entry of a shard's log is applied once");
         setField(row, APPLIED_STAMP, stamp);
         setField(row, ANSWERED, field(row, ANSWERED) + requests);
@@ -89,11 +92,11 @@ public final class Lanes {
     }
 
     public void move(int lane, int movements) {
-        words.add(lane, MOVED, movements);
+        add(lane, MOVED, movements);
     }
 
     public void settle(int lane, int movements) {
-        long settled = words.add(lane, SETTLED, movements);
+        long settled = add(lane, SETTLED, movements);
         Invariant.check(settled <= moved(lane), "the ledger holds only what funds has seen");
         Invariant.check(
                 settled < moved(lane) || words.get(lane, CHECKSUM) == 0, "funds and settlement moved the same amounts");
@@ -103,6 +106,13 @@ public final class Lanes {
     public void addUnsettled(int shard, int balance, long units) {
         long weight = balance * 0x9E37_79B9_7F4A_7C15L;
         weight = (weight ^ (weight >>> 32)) * 0xD6E8_FEB8_6659_FD93L | 1;
-        words.set(shard, CHECKSUM, words.get(shard, CHECKSUM) + weight * units);
+        add(shard, CHECKSUM, weight * units);
+    }
+
+    private long add(int lane, int field, long delta) {
+        long row = open.edit(lane);
+        long sum = field(row, field) + delta;
+        setField(row, field, sum);
+        return sum;
     }
 }

@@ -272,10 +272,12 @@ public final class SessionRequests {
             }
             boolean isNew = request.number > highest || sessions.isUnanswered(slot, request.number);
             if (!canUseFastPath || !isNew || isFenced || !goesStraight(from, request, i)) {
+                admission.answerForwarded(from);
                 onRequest(from, run.sender, request);
                 canUseFastPath = canUseFastPath && straightPath.canUseFastPath(requestCount - i);
             }
         }
+        admission.answerForwarded(from);
         answerRoom.enforceLimit(keyTag);
     }
 

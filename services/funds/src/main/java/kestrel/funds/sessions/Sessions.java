@@ -155,7 +155,7 @@ public final class Sessions {
 
     public long answer(int slot, long number) {
         int block = number > highest(slot) ? NONE : findBlock(slot, number >> BLOCK_SHIFT);
-        return block == NONE ? UNANSWERED : blocks.get(block, (int) number & (BLOCK_ANSWERS - 1));
+        return block == NONE ? UNANSWERED : blocks.get(block, placeOf(number));
     }
 
     public boolean isUnanswered(int slot, long number) {
@@ -180,7 +180,24 @@ public final class Sessions {
             moveTo(slot, number);
         }
         sessions.set(slot, HIGHEST, Math.max(number, highest(slot)));
-        blocks.set(latestBlock, (int) number & (BLOCK_ANSWERS - 1), answer);
+        blocks.set(latestBlock, placeOf(number), answer);
+    }
+
+    /** As {@link #remember(int, long, long)} for each, but with one write to each row. There is at least one. */
+    public void remember(Acceptances all) {
+        int slot = all.slot();
+        long last = all.number(all.count() - 1);
+        if (last - RequestRun.WINDOW > sessions.get(slot, FLOOR)) {
+            // The window slides, and frees blocks between those that are opened.
+            for (int i = 0; i < all.count(); i++) {
+                remember(slot, all.number(i), accepted(all.locked(i)));
+            }
+            return;
+        }
+        for (int next = 0; next < all.count(); ) {
+            next = rememberInBlock(slot, all, next);
+        }
+        sessions.set(slot, HIGHEST, Math.max(last, highest(slot)));
     }
 
     public void forget(int slot, long upTo) {
@@ -207,6 +224,25 @@ public final class Sessions {
 
     private int findBlock(int slot, long index) {
         return slot == latestSlot && index == latestIndex ? latestBlock : blocks.find(slot, index);
+    }
+
+    /** Returns the index of the first that belongs to a later block. */
+    private int rememberInBlock(int slot, Acceptances all, int first) {
+        long number = all.number(first);
+        if (slot != latestSlot || number >> BLOCK_SHIFT != latestIndex) {
+            moveTo(slot, number);
+        }
+        long last = Math.min(number | (BLOCK_ANSWERS - 1), all.number(all.count() - 1));
+        long row = blocks.editFields(latestBlock, placeOf(number), placeOf(last));
+        int next = first;
+        for (; next < all.count() && all.number(next) <= last; next++) {
+            RecordTable.setField(row, placeOf(all.number(next)), accepted(all.locked(next)));
+        }
+        return next;
+    }
+
+    private static int placeOf(long number) {
+        return (int) number & (BLOCK_ANSWERS - 1);
     }
 
     /** Slides the window up to the number, and makes its block the latest. */

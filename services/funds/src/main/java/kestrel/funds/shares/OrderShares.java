@@ -90,6 +90,10 @@ public final class OrderShares {
         }
     }
 
+    public boolean chargesAny() {
+        return keys.size() > 0;
+    }
+
     public void onEnded(int order, int shard, boolean noted) {
         int key = ownerOf(order);
         if (key != NONE) {
@@ -103,7 +107,7 @@ public final class OrderShares {
     }
 
     private int ownerOf(int order) {
-        return keys.size() == 0 ? NONE : (int) owners.get(order);
+        return chargesAny() ? (int) owners.get(order) : NONE;
     }
 
     private void addPlaces(int key, int shard, boolean noted, int places) {

@@ -1,0 +1,48 @@
+package kestrel.funds.sessions;
+
+import kestrel.protocol.Request;
+import kestrel.state.Lookahead;
+
+/**
+ * Requests of one session that have been accepted one after another, with rising numbers. Their answers are remembered and sent together,
+ * before anything else is done with any session.
+ */
+public final class Acceptances {
+    private final long[] numbers = new long[Lookahead.GROUP];
+    private final long[] locks = new long[Lookahead.GROUP];
+    private int session;
+    private int count;
+
+    /** Whether {@link #add} may follow. */
+    public boolean canTake(Request request) {
+        return count == 0 || (request.session == session && request.number > numbers[count - 1]);
+    }
+
+    /** For at most a group of requests. */
+    public void add(Request request) {
+        session = request.session;
+        numbers[count] = request.number;
+        locks[count] = request.locked;
+        count++;
+    }
+
+    public int count() {
+        return count;
+    }
+
+    public long number(int index) {
+        return numbers[index];
+    }
+
+    public long locked(int index) {
+        return locks[index];
+    }
+
+    public void clear() {
+        count = 0;
+    }
+
+    int slot() {
+        return Sessions.slotOf(session);
+    }
+}

@@ -42,6 +42,7 @@ final class Chain {
         }
     }
 
+    private final boolean isInSnapshot;
     private final Leader pilot;
     private final Leader leader;
     private final FundsMachine follower = new FundsMachine(new Memory(), 0);
@@ -62,10 +63,11 @@ final class Chain {
     private long fundsLogBytes;
     private long shardLogBytes;
 
-    Chain(Venue venue) {
+    Chain(Venue venue, Conditions conditions) {
+        isInSnapshot = conditions.isInSnapshot();
         int shardCount = venue.listing().shards();
-        pilot = new Leader(venue);
-        leader = new Leader(venue);
+        pilot = new Leader(venue, conditions.uncommitted());
+        leader = new Leader(venue, conditions.uncommitted());
         shards = Stream.generate(() -> new MatchingMachine(new Memory()))
                 .limit(shardCount)
                 .toList();
@@ -106,6 +108,9 @@ final class Chain {
 
     /** Returns the nanoseconds that each stage took in this turn. */
     long[] endTurn() {
+        if (isInSnapshot) {
+            leader.beginSnapshot();
+        }
         lapNanos = System.nanoTime();
         for (Step step : steps) {
             leader.decide(step.messages, step.nowNanos);

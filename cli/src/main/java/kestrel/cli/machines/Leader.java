@@ -17,8 +17,6 @@ import org.jspecify.annotations.Nullable;
 
 /** A funds leader in a frame in which each batch commits a few batches later. */
 final class Leader implements LeaderContext {
-    private static final int UNCOMMITTED_BATCHES = 4;
-
     private final Memory memory = new Memory();
     final FundsMachine machine = new FundsMachine(memory, 0);
     final Encoder body = new Encoder();
@@ -31,9 +29,11 @@ final class Leader implements LeaderContext {
     private final Leadership leadership;
     private final Decoder in = new Decoder();
     private final int shardCount;
+    private final int mostUncommitted;
     private long micros = 1_800_000_000_000_000L;
 
-    Leader(Venue venue) {
+    Leader(Venue venue, int mostUncommitted) {
+        this.mostUncommitted = mostUncommitted;
         shardCount = venue.listing().shards();
         slices = Stream.generate(Encoder::new).limit(venue.listing().lanes()).toList();
         memory.undoLog().start(stamp);
@@ -53,7 +53,7 @@ final class Leader implements LeaderContext {
         leadership.seal(stamp);
         memory.undoLog().endEntry(stamp);
         uncommitted.add(stamp);
-        if (uncommitted.size() > UNCOMMITTED_BATCHES) {
+        if (uncommitted.size() > mostUncommitted) {
             memory.undoLog().forgetUpTo(uncommitted.removeFirst());
         }
     }
@@ -66,6 +66,11 @@ final class Leader implements LeaderContext {
             slice.clear();
         }
         leadership.onFeedback(in.wrap(effects, 0, effects.length));
+    }
+
+    /** Nothing sweeps it, so it lasts until the next. */
+    void beginSnapshot() {
+        memory.startCapture(new Encoder());
     }
 
     @Override

@@ -31,16 +31,10 @@ public final class Rig implements IntFunction<long[]>, Supplier<String> {
     private static final Key KEY = new Key("operator", "", Key.Access.OPERATE, 0, Long.MAX_VALUE);
     private static final int PAIRS = 400;
     private static final int SHARDS = 40;
-    /** Orders stay open for a time, so a higher rate means more of them. */
-    private static final int RATE = Integer.getInteger("rate", 300_000);
-
-    /** The most requests in one message. */
-    private static final int RUN = Integer.getInteger("run", RequestRun.MAX_REQUESTS);
-
     private static final int SENDERS = 4;
     private static final int DEPOSITS_PER_BATCH = 3900;
 
-    private final String api;
+    private final Conditions conditions;
     private final Chain chain;
     private final List<Sender> senders = new ArrayList<>();
     private final Message next = new Message();
@@ -60,10 +54,10 @@ public final class Rig implements IntFunction<long[]>, Supplier<String> {
     }
 
     public Rig(String workloadName, long accounts, long seed, String api) {
-        this.api = api;
+        conditions = Conditions.parse(api);
         Workload workload = Workload.parse(workloadName);
         Listing listing = ListingFiles.standard(PAIRS, 1, SHARDS);
-        chain = new Chain(new Venue(1, listing, List.of(KEY), new Placement(List.of())));
+        chain = new Chain(new Venue(1, listing, List.of(KEY), new Placement(List.of())), conditions);
         Population people = new Population(listing, accounts, PAIRS);
         List<Call.Transfers.Row> rows = new ArrayList<>();
         for (long account = 1; account <= accounts; account++) {
@@ -74,7 +68,7 @@ public final class Rig implements IntFunction<long[]>, Supplier<String> {
                 rows.clear();
             }
         }
-        TrafficPlan plan = new TrafficPlan(workload, RATE, seed, 0);
+        TrafficPlan plan = new TrafficPlan(workload, conditions.rate(), seed, 0);
         for (int i = 0; i < SENDERS; i++) {
             senders.add(new Sender(new Traffic(people, people.accounts().part(i, SENDERS), plan), i + 1));
             call(i + 1, new Call.Attach(i + 1, 1, false));
@@ -93,7 +87,7 @@ public final class Rig implements IntFunction<long[]>, Supplier<String> {
     /** Ends the run, and says what it wrote. */
     @Override
     public String get() {
-        return api + ", " + chain.finish();
+        return conditions.api() + ", " + chain.finish();
     }
 
     private void runBatch(int size) {
@@ -106,7 +100,7 @@ public final class Rig implements IntFunction<long[]>, Supplier<String> {
                 first = other.traffic.dueNanos() < first.traffic.dueNanos() ? other : first;
             }
             if (first.roomInMessage == 0) {
-                first.roomInMessage = RUN;
+                first.roomInMessage = conditions.run();
                 first.message = Envelope.write(first.session, KEY, new Encoder());
                 messages.add(first.message);
                 // The rig has every answer by now, but those that wait for results.
@@ -125,7 +119,7 @@ public final class Rig implements IntFunction<long[]>, Supplier<String> {
 
     /** A FIX session's stored messages are left out. */
     private Request asSentThroughApi(Request request) {
-        return switch (api) {
+        return switch (conditions.api()) {
             case "binary" -> request;
             case "websocket" -> request.with(RequestOptions.NONE.withOnce());
             case "fix-numbers" -> asFix(request, Long.toString(request.clientOrderId));

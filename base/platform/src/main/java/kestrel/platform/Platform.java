@@ -41,6 +41,9 @@ public interface Platform {
     /** {@link OffloadThread#NONE} on a host with too few cores. */
     OffloadThread newOffloadThread(String name);
 
+    /** {@link SpareThread#NONE} on a host with too few cores. */
+    SpareThread newSpareThread(String name);
+
     /** The most that the heap may hold. It never changes, and any thread may ask. */
     long heapBytes();
 

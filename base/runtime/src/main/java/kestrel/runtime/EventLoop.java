@@ -1,5 +1,6 @@
 package kestrel.runtime;
 
+import kestrel.platform.SpareThread;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.ManualIoEventLoop;
 import io.netty.util.concurrent.FastThreadLocalThread;
@@ -46,6 +47,8 @@ public final class EventLoop implements Platform, AutoCloseable {
     private static final int LEAST_CORES_FOR_PARTNER = 6;
     /** For a process that shares its host with no other of its cluster. */
     private static final int LEAST_OWN_CORES_FOR_PARTNER = 4;
+    /** Beyond those. It helps only if a core is idle whenever it wakes. */
+    private static final int CORES_FOR_SPARE_THREAD = 2;
     /** Read once, because the parallel collector's answer moves as it resizes its spaces. */
     private static final long HEAP_BYTES = Runtime.getRuntime().maxMemory();
 
@@ -80,6 +83,7 @@ public final class EventLoop implements Platform, AutoCloseable {
     private final List<ThreadWorker> workers = new ArrayList<>();
     private final List<Worker> urgentWorkers = new ArrayList<>();
     private final List<RealOffloadThread> offloadThreads = new ArrayList<>();
+    private final List<RealSpareThread> spareThreads = new ArrayList<>();
     private final AtomicReference<@Nullable Throwable> failure = new AtomicReference<>();
     private final RandomGenerator random = new SecureRandom();
     private final AtomicLong lingeredNanos = new AtomicLong();
@@ -227,6 +231,15 @@ public final class EventLoop implements Platform, AutoCloseable {
     }
 
     @Override
+    public SpareThread newSpareThread(String name) {
+        if (Runtime.getRuntime().availableProcessors() < leastCoresForOffloadThread + CORES_FOR_SPARE_THREAD) {
+            return SpareThread.NONE;
+        }
+        spareThreads.add(new RealSpareThread(name));
+        return spareThreads.getLast();
+    }
+
+    @Override
     public void expectMemory(long bytes) {
         HeapWarmer.warmAtOnce(bytes);
     }
@@ -312,6 +325,7 @@ public final class EventLoop implements Platform, AutoCloseable {
         network.close();
         processEnds.close();
         offloadThreads.forEach(RealOffloadThread::close);
+        spareThreads.forEach(RealSpareThread::close);
         workers.forEach(ThreadWorker::close);
         var _ = netty.shutdownGracefully(0, 0, TimeUnit.SECONDS);
         while (!netty.isTerminated()) {

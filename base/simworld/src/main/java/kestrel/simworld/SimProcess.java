@@ -1,5 +1,6 @@
 package kestrel.simworld;
 
+import kestrel.platform.SpareThread;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
@@ -102,6 +103,17 @@ final class SimProcess implements Platform, Network {
     @Override
     public OffloadThread newOffloadThread(String name) {
         return timing.nextInt(4) == 0 ? OffloadThread.NONE : new SimOffloadThread(this, newWorker(name), timing);
+    }
+
+    /** At each offer it does none, some or all of what is waiting. */
+    @Override
+    public SpareThread newSpareThread(String name) {
+        SplittableRandom random = timing.split();
+        return work -> {
+            for (int left = random.nextInt(4); left > 0 && work.getAsBoolean(); ) {
+                left--;
+            }
+        };
     }
 
     @Override

@@ -1,5 +1,6 @@
 package kestrel.state;
 
+import java.util.function.BooleanSupplier;
 import java.util.List;
 import java.util.Optional;
 import kestrel.protocol.Encoder;
@@ -14,6 +15,9 @@ public interface LeaderContext {
 
     /** The open batch's body. Writing to it, or to a slice, or replying, makes the frame seal the batch soon. */
     Encoder body();
+
+    /** Has a spare thread, if there is one, call this until it has returned false for a while. See {@link SideTasks}. */
+    default void offerToSpareThread(BooleanSupplier work) {}
 
     Encoder slice(int lane);
 

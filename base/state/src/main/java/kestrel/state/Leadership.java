@@ -7,6 +7,8 @@ import kestrel.protocol.payout.WitnessRequest;
 /**
  * A funds leader's decisions. What it holds outside the machine's state, such as waiting requests, ends with it. An
  * <em>origin</em> is one connection from a gateway, and its number is never used again.
+ *
+ * <p>A spare thread may be writing the open batch's slices from the first message of a turn until {@link #work} or {@link #seal} returns.
  */
 public interface Leadership {
     /** Comes before the inputs of a turn that starts with nothing in the open batch, for what must be first in one. */

@@ -1,5 +1,7 @@
 package kestrel.cli.machines;
 
+import kestrel.platform.SpareThread;
+import kestrel.runtime.RealSpareThread;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
@@ -66,8 +68,8 @@ final class Chain {
     Chain(Venue venue, Conditions conditions) {
         isInSnapshot = conditions.isInSnapshot();
         int shardCount = venue.listing().shards();
-        pilot = new Leader(venue, conditions.uncommitted());
-        leader = new Leader(venue, conditions.uncommitted());
+        pilot = new Leader(venue, conditions.uncommitted(), SpareThread.NONE);
+        leader = new Leader(venue, conditions.uncommitted(), conditions.hasSpareThread() ? new RealSpareThread("spare") : SpareThread.NONE);
         shards = Stream.generate(() -> new MatchingMachine(new Memory()))
                 .limit(shardCount)
                 .toList();

@@ -1,5 +1,7 @@
 package kestrel.cli.machines;
 
+import kestrel.platform.SpareThread;
+import java.util.function.BooleanSupplier;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.stream.Stream;
@@ -30,9 +32,11 @@ final class Leader implements LeaderContext {
     private final Decoder in = new Decoder();
     private final int shardCount;
     private final int mostUncommitted;
+    private final SpareThread spareThread;
     private long micros = 1_800_000_000_000_000L;
 
-    Leader(Venue venue, int mostUncommitted) {
+    Leader(Venue venue, int mostUncommitted, SpareThread spareThread) {
+        this.spareThread = spareThread;
         this.mostUncommitted = mostUncommitted;
         shardCount = venue.listing().shards();
         slices = Stream.generate(Encoder::new).limit(venue.listing().lanes()).toList();
@@ -81,6 +85,11 @@ final class Leader implements LeaderContext {
     @Override
     public Encoder slice(int lane) {
         return slices.get(lane);
+    }
+
+    @Override
+    public void offerToSpareThread(BooleanSupplier work) {
+        spareThread.offer(work);
     }
 
     @Override

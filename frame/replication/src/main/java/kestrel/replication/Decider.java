@@ -1,5 +1,7 @@
 package kestrel.replication;
 
+import kestrel.platform.SpareThread;
+import java.util.function.BooleanSupplier;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -29,6 +31,7 @@ final class Decider implements LeaderContext {
 
     private final ReplicatedMachine machine;
     private final UndoLog undoLog;
+    private final SpareThread spareThread;
     private final FeedbackCursors cursors;
     private final ClusterMemory heapCensus;
     private final boolean needsWitness;
@@ -57,12 +60,14 @@ final class Decider implements LeaderContext {
     Decider(
             int partition,
             AppliedState state,
+            SpareThread spareThread,
             ClusterMemory heapCensus,
             boolean needsWitness,
             Consumer<Reason> denials,
             long diskBudgetBytes,
             Round first) {
         this.partition = partition;
+        this.spareThread = spareThread;
         machine = state.machine;
         cursors = state.feedback;
         undoLog = state.memory.undoLog();
@@ -108,7 +113,7 @@ final class Decider implements LeaderContext {
             answerAbsence(round.receipt);
         }
         round.leftWork = round.works && leadership.work(round.nowNanos);
-        round.fruitlessBytes = batch.body.size() - batch.sliceBytes() - fruitlessBefore;
+        round.fruitlessBytes = round.works ? batch.body.size() - batch.sliceBytes() - fruitlessBefore : 0;
         if (round.stamp != Round.NO_SEAL) {
             seal();
         }
@@ -143,6 +148,11 @@ final class Decider implements LeaderContext {
     @Override
     public Encoder slice(int lane) {
         return batch.slice(lane);
+    }
+
+    @Override
+    public void offerToSpareThread(BooleanSupplier work) {
+        spareThread.offer(work);
     }
 
     @Override

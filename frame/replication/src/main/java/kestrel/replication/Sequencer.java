@@ -154,6 +154,7 @@ final class Sequencer implements LogAuthor {
         decider = new Decider(
                 group.partition,
                 state,
+                group.spareThread,
                 census.heapCensus(),
                 courier.needsWitness(),
                 group.host::countDenial,

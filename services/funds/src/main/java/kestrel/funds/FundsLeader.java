@@ -1,5 +1,7 @@
 package kestrel.funds;
 
+import kestrel.funds.changes.Slices;
+import kestrel.state.SideTasks;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.BooleanSupplier;
@@ -59,6 +61,7 @@ final class FundsLeader implements Leadership {
     private final FundsState state;
     private final LeaderContext context;
     private final Capacity capacity;
+    private final Slices slices;
     private final Recorder recorder;
     private final Outbox outbox;
     private final Barriers barriers;
@@ -94,7 +97,9 @@ final class FundsLeader implements Leadership {
         throttles = new Throttles(waiters, context);
         finder = new OrderFinder(state, waiters);
         barriers = new Barriers(state, context);
-        recorder = new Recorder(state, context, finder);
+        SideTasks tasks = new SideTasks(context::offerToSpareThread);
+        slices = new Slices(context, tasks);
+        recorder = new Recorder(state, context.body(), slices, finder);
         Rulebook earlierRules = state.rules.active();
         beginRulesIfDue();
         removals = new Removals(state, context, recorder, finder, waiters);
@@ -117,7 +122,7 @@ final class FundsLeader implements Leadership {
                 new Sweeps(state, context, waiters));
         RequestQueues queues = new RequestQueues(admission, barriers, waiters, limits.waitingRequests());
         keyOrders = new KeyOrders(state, recorder, outbox, removals, waiters);
-        sessions = new SessionRequests(state, recorder, outbox, admission, queues, keyOrders, capacity, waiters);
+        sessions = new SessionRequests(state, recorder, tasks, slices, outbox, admission, queues, keyOrders, capacity, waiters);
 
         DepositRoom room = new DepositRoom(state, context, recorder, waiters);
         prompts = new Prompts(state, context, recorder);
@@ -326,7 +331,7 @@ final class FundsLeader implements Leadership {
         if (state.isDividing() && state.listing().partitions() > partitionsBefore) {
             // The frame ends this leadership with the batch, so nothing that waits here outlasts the split.
             for (int lane = 0; lane < state.listing().lanes(); lane++) {
-                new SliceWriter(context.slice(lane)).fork(state.listing().partitions() - 1);
+                slices.of(lane).fork(state.listing().partitions() - 1);
             }
         }
         if (wasPaused && !state.isPaused()) {
@@ -364,6 +369,7 @@ final class FundsLeader implements Leadership {
             more = true;
         }
         outbox.flush();
+        slices.finish();
         return more;
     }
 
@@ -382,6 +388,7 @@ final class FundsLeader implements Leadership {
     public void seal(long stamp) {
         sessions.flush();
         outbox.flush();
+        slices.finish();
         recorder.onSeal();
         barriers.onSeal(stamp);
     }

@@ -1,5 +1,6 @@
 package kestrel.replication.consensus;
 
+import kestrel.platform.SpareThread;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -31,6 +32,9 @@ public final class Group {
     public final Host host;
     /** Runs the funds machine. */
     public final OffloadThread offloadThread;
+
+    /** Decodes and encodes requests for a leader's machine. */
+    public final SpareThread spareThread;
 
     public final int partition;
     public final int self;
@@ -76,6 +80,7 @@ public final class Group {
     public Group(Host host, int partition) {
         this.host = host;
         offloadThread = host.platform().newOffloadThread("funds");
+        spareThread = host.platform().newSpareThread("funds-codec");
         this.partition = partition;
         names = host.mesh().spec().members(partition);
         self = names.indexOf(host.mesh().self());

@@ -1,5 +1,6 @@
 package kestrel.cluster.injection;
 
+import kestrel.platform.SpareThread;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BooleanSupplier;
@@ -103,6 +104,11 @@ public final class FaultyMachine implements Platform {
     @Override
     public OffloadThread newOffloadThread(String name) {
         return real.newOffloadThread(name);
+    }
+
+    @Override
+    public SpareThread newSpareThread(String name) {
+        return real.newSpareThread(name);
     }
 
     @Override

@@ -43,10 +43,9 @@ public final class Recorder {
     public final ReceiptTableRecorder earlierReceipts;
 
     private final FundsState state;
-    private final LeaderContext context;
     private final OrderFinder finder;
     private final Encoder body;
-    private SliceWriter[] slices = {};
+    private final Slices slices;
     private long resultStamp;
     private int lastOrigin;
     /** For a shard that has no pair yet. Any secret will do, so it is worked out once. */
@@ -63,11 +62,11 @@ public final class Recorder {
     private long runNextNumber;
     private Reason runReason = Reason.OVERLOADED;
 
-    public Recorder(FundsState state, LeaderContext context, OrderFinder finder) {
+    public Recorder(FundsState state, Encoder body, Slices slices, OrderFinder finder) {
         this.finder = finder;
         this.state = state;
-        this.context = context;
-        this.body = context.body();
+        this.slices = slices;
+        this.body = body;
         earlierReceipts = new ReceiptTableRecorder(state.receipts, body);
     }
 
@@ -86,22 +85,22 @@ public final class Recorder {
     public void beginRules(Venue venue) {
         Change.RULES_BEGUN.start(body).varint(venue.rulebook().version());
         for (int lane = 0; lane < venue.listing().lanes(); lane++) {
-            slice(lane).beginRules(venue.rulebook());
+            slices.of(lane).beginRules(venue.rulebook());
         }
         state.beginRules(venue.rulebook());
     }
 
     /** For the lanes alone. The state has the pair from the venue. */
     public void announce(Pair pair, long salt, boolean inPause) {
-        slice(pair.shard()).pair(pair, salt);
-        slice(state.listing().transferLane()).pair(pair.withPause(inPause));
+        slices.of(pair.shard()).pair(pair, salt);
+        slices.of(state.listing().transferLane()).pair(pair.withPause(inPause));
     }
 
     /** Returns its ticket. */
     public long prompt(Prompt prompt) {
         int shard = state.pair(prompt.pair()).shard();
         Change.PROMPTED.start(body).varint(shard);
-        slice(shard).prompt(prompt);
+        slices.of(shard).prompt(prompt);
         return state.lanes.send(shard);
     }
 
@@ -112,18 +111,18 @@ public final class Recorder {
 
     /** Nothing counts it, so the state does not change. */
     public void endPause(Pair pair) {
-        slice(pair.shard()).endPause(pair.id());
+        slices.of(pair.shard()).endPause(pair.id());
     }
 
     public void resume(int shard) {
-        slice(shard).resume();
+        slices.of(shard).resume();
     }
 
     public void operate(Operated operated) {
         Change.OPERATED.start(body);
-        slice(state.listing().transferLane()).operation(operated);
+        slices.of(state.listing().transferLane()).operation(operated);
         if (operated.operation() instanceof BringBack(int shard)) {
-            slice(shard).operation(operated);
+            slices.of(shard).operation(operated);
         }
         state.operationChanges.operate(operated);
     }
@@ -207,7 +206,7 @@ public final class Recorder {
         } else {
             Change.ACCEPTED.start(body).varint(shard);
         }
-        slice(shard).request(request);
+        slices.request(shard, request);
         finder.onAdded(state.orderChanges.accept(request, subject));
         if (isIdentified && !state.rules.keepReceiptsInRing()) {
             earlierReceipts.onAccepted(request);
@@ -479,7 +478,7 @@ public final class Recorder {
         limit.write(Change.VALUE_LIMIT_SENT.start(body));
         salt = salt != 0 ? salt : Objects.requireNonNull(state.venue()).digestOfKeys();
         for (int shard = 0; shard < state.listing().shards(); shard++) {
-            slice(shard).valueLimit(limit, salt);
+            slices.of(shard).valueLimit(limit, salt);
         }
         state.quotes.onSent(limit);
     }
@@ -585,7 +584,7 @@ public final class Recorder {
             startRun(Change.TRANSFERRED, batch);
         }
         extendRun();
-        slice(state.listing().transferLane()).transfer(transfer);
+        slices.of(state.listing().transferLane()).transfer(transfer);
         if (transfer.id != null) {
             state.movements.noteTransfer(batch, transfer);
         }
@@ -612,7 +611,7 @@ public final class Recorder {
         transfer.id = payout.id();
         transfer.rebooked = true;
         Change.REBOOKED.start(body).varint(serial);
-        slice(state.listing().transferLane()).transfer(transfer);
+        slices.of(state.listing().transferLane()).transfer(transfer);
         state.movements.rebook(serial, asset);
     }
 
@@ -653,18 +652,4 @@ public final class Recorder {
         runEnd = body.varint(++runCount).size();
     }
 
-    private SliceWriter slice(int lane) {
-        if (lane >= slices.length) {
-            addSlices(lane + 1);
-        }
-        return slices[lane];
-    }
-
-    private void addSlices(int count) {
-        int known = slices.length;
-        slices = Arrays.copyOf(slices, count);
-        for (int lane = known; lane < count; lane++) {
-            slices[lane] = new SliceWriter(context.slice(lane));
-        }
-    }
 }

@@ -16,7 +16,11 @@ public final class Clearings {
     }
 
     public boolean isOwed(long account) {
-        return accounts.size() > 0 && accounts.find(account, 0) != RecordTable.NONE;
+        return isAnyOwed() && accounts.find(account, 0) != RecordTable.NONE;
+    }
+
+    public boolean isAnyOwed() {
+        return accounts.size() > 0;
     }
 
     public List<Long> owed() {

@@ -78,6 +78,24 @@ public final class Restrictions {
             // The account may be about to be frozen.
             return Reason.NOT_READY;
         }
+        Reason fault = againstTerms(request, pair);
+        return fault == null && pair.state() == PairState.OPEN && !mayWait(request) && phases.isSurelyPaused(pair.id(), nowMicros, version)
+                ? Reason.PAIR_AUCTION
+                : fault;
+    }
+
+    /** Whether {@link #against} could find nothing in a request that {@link #mayWait}, beyond {@link #againstTerms} and an ended pair. */
+    public boolean restrictsNoAccount() {
+        return frozen.length == 0 && !payouts.owed.freezesAny() && !clearings.isAnyOwed() && !payouts.lacksClaim();
+    }
+
+    /** Whether it could wait on the book for the end of an auction or a pause. */
+    public static boolean mayWait(Request request) {
+        return request.action == Action.REPLACE || request.mayStayOpen();
+    }
+
+    /** The part of {@link #against} that depends only on the venue, for a request that places something on a pair that has not ended. */
+    public @Nullable Reason againstTerms(Request request, Pair pair) {
         if (overcharging.get(pair.id())) {
             return Reason.PAIR_CANCEL_ONLY;
         }
@@ -89,10 +107,7 @@ public final class Restrictions {
             return Reason.BELOW_MIN_VALUE;
         }
         if (pair.state() == PairState.OPEN || pair.state() == PairState.AUCTION) {
-            boolean mayWait = request.action == Action.REPLACE || request.mayStayOpen();
-            return mayWait || (pair.state() == PairState.OPEN && !phases.isSurelyPaused(pair.id(), nowMicros, version))
-                    ? null
-                    : Reason.PAIR_AUCTION;
+            return pair.state() == PairState.OPEN || mayWait(request) ? null : Reason.PAIR_AUCTION;
         }
         if (pair.state() == PairState.POST_ONLY) {
             // A replace keeps its order's time in force, so it could trade.

@@ -58,7 +58,7 @@ public final class Admission {
     }
 
     public final IntToLongFunction backlogs;
-    public final FastPath straightPath;
+    public final FastPath fastPath;
 
     private final FundsState state;
     private final LeaderContext context;
@@ -92,7 +92,7 @@ public final class Admission {
         this.recorder = recorder;
         this.outbox = outbox;
         this.capacity = capacity;
-        straightPath = new FastPath(state, context, this, receipts, removals, capacity, sweeps);
+        fastPath = new FastPath(state, context, this, receipts, removals, capacity, sweeps);
         quotes = new QuoteAdmission(state, this, recorder, capacity);
     }
 

@@ -1,5 +1,6 @@
 package kestrel.funds.orders;
 
+import kestrel.funds.operations.Restrictions;
 import static kestrel.state.RecordTable.NONE;
 
 import kestrel.funds.FundsState;
@@ -32,10 +33,9 @@ public final class FastPath {
     private final Capacity capacity;
     private final Sweeps sweeps;
 
-    // Of the run at hand.
-    private long firstAccount;
-    private long lastAccount;
+    // As of the last call of canUseFastPath.
     private long mostBacklog;
+    private boolean restrictsNoAccount;
 
     FastPath(
             FundsState state,
@@ -59,6 +59,8 @@ public final class FastPath {
      * It holds until something else than {@link #accepts} changes the state.
      */
     public boolean canUseFastPath(int requests) {
+        mostBacklog = capacity.assuredBacklog();
+        restrictsNoAccount = state.restrictions.restrictsNoAccount();
         return !state.isPaused()
                 && context.pressure() == null
                 && context.doubtMicros() == 0
@@ -74,52 +76,42 @@ public final class FastPath {
                 && state.balanceShares.isAmple(capacity.limits());
     }
 
-    public void startRun(Envelope sender) {
-        firstAccount = Math.max(sender.firstAccount, Listing.FEE_ACCOUNT + 1);
-        lastAccount = sender.has(Key.Access.TRADE) ? sender.lastAccount : Listing.FEE_ACCOUNT;
-        mostBacklog = capacity.assuredBacklog();
-    }
-
-    /** For a request that has no answer, and no open order's id, while all {@link #canUseFastPath}. */
+    /**
+     * For a request that has passed its {@link Screening} and has no answer and no open order's id, while all {@link #canUseFastPath}. See
+     * {@link Admission#answerForwarded}.
+     */
     public boolean accepts(Attachment from, Request request, int likelySubject) {
-        long account = request.account;
-        if (account < firstAccount
-                || account > lastAccount
-                || request.clientOrderId <= 0
-                || !state.isListed(request.pair)) {
-            return false;
-        }
         Pair pair = state.pair(request.pair);
-        if (state.lanes.backlog(pair.shard()) >= mostBacklog || pair.state().hasEnded() || !state.owns(account)) {
+        if (state.lanes.backlog(pair.shard()) >= mostBacklog || !(request.isPlain() || hasPlainEffect(request))) {
             return false;
         }
-        if (request.action == Action.CANCEL) {
-            return request.target > 0
-                    && request.side == Side.BUY
-                    && request.tif == TimeInForce.GTC
-                    && !request.market
-                    && (request.isPlain() || hasPlainEffect(request))
-                    && (request.once()
-                            ? acceptsNamedCancel(from, request, likelySubject)
-                            : acceptsWithinRate(from, request, NONE));
+        int subject = NONE;
+        int target = NONE;
+        if (request.action == Action.NEW) {
+            subject = state.balances.find(request.account, pair.paidAsset(request.side), likelySubject);
+            if (!mayPlace(request, pair) || !allowsOrder(from, request, subject)) {
+                return false;
+            }
+        } else if (request.action == Action.REPLACE) {
+            subject = target = state.orderChanges.subjectOf(request, likelySubject);
+            if (!mayPlace(request, pair) || !allowsReplace(request, pair, target)) {
+                return false;
+            }
+        } else if (request.once()) {
+            target = state.orders.findTarget(request.account, request.target, request.pair, likelySubject);
+            if (isMisnamed(request, target)) {
+                return false;
+            }
         }
-        return request.isPriced()
-                && TermsCheck.faultInTerms(request, pair) == null
-                && (request.isPlain() || hasPlainEffect(request))
-                && context.isShardLive(pair.shard())
-                && state.restrictions.against(request, pair, context.micros()) == null
-                && (request.action == Action.NEW
-                        ? acceptsOrder(from, request, pair, likelySubject)
-                        : acceptsReplace(from, request, pair, likelySubject));
+        boolean isWithinRate = from.throttle.admits(request);
+        if (isWithinRate) {
+            admission.forward(from, request, subject, target);
+        }
+        return isWithinRate;
     }
 
     private boolean hasPlainEffect(Request request) {
         return (request.isOnlyNamed() || admission.hasPlainEffect(request)) && receipts.isFirstSending(request);
-    }
-
-    private boolean acceptsNamedCancel(Attachment from, Request cancel, int likelyTarget) {
-        int target = state.orders.findTarget(cancel.account, cancel.target, cancel.pair, likelyTarget);
-        return !isMisnamed(cancel, target) && acceptsWithinRate(from, cancel, NONE, target);
     }
 
     /** An order that is no target, as on another pair, may have the id all the same. */
@@ -129,35 +121,22 @@ public final class FastPath {
                         request, target != NONE ? target : state.orders.find(request.account, request.target));
     }
 
-    private boolean acceptsOrder(Attachment from, Request order, Pair pair, int likelyBalance) {
-        if (order.market || order.tif == TimeInForce.FOK || admission.hasTooManyOrders(from, order)) {
-            return false;
-        }
-        order.locked = order.lockOn(pair);
-        int balance = state.balances.find(order.account, pair.paidAsset(order.side), likelyBalance);
-        return order.locked <= state.balances.available(balance)
-                && sweeps.reach(order) == 0
-                && acceptsWithinRate(from, order, balance);
+    private boolean mayPlace(Request request, Pair pair) {
+        return context.isShardLive(pair.shard())
+                && ((restrictsNoAccount && Restrictions.mayWait(request))
+                        || state.restrictions.against(request, pair, context.micros()) == null);
     }
 
-    private boolean acceptsReplace(Attachment from, Request replace, Pair pair, int likelyTarget) {
-        int target = state.orderChanges.subjectOf(replace, likelyTarget);
-        return replace.target > 0
-                && (replace.isPlain() || (!isMisnamed(replace, target) && admission.misfit(replace, target) == null))
+    private boolean allowsOrder(Attachment from, Request order, int balance) {
+        return !admission.hasTooManyOrders(from, order)
+                && order.locked <= state.balances.available(balance)
+                && sweeps.reach(order) == 0;
+    }
+
+    private boolean allowsReplace(Request replace, Pair pair, int target) {
+        return (replace.isPlain() || (!isMisnamed(replace, target) && admission.misfit(replace, target) == null))
                 && admission.fundAmendment(replace, pair, target)
-                && (target == NONE || sweeps.reach(replace) == 0)
-                && acceptsWithinRate(from, replace, target);
+                && (target == NONE || sweeps.reach(replace) == 0);
     }
 
-    private boolean acceptsWithinRate(Attachment from, Request request, int subject) {
-        return acceptsWithinRate(from, request, subject, subject);
-    }
-
-    private boolean acceptsWithinRate(Attachment from, Request request, int subject, int target) {
-        boolean isWithin = from.throttle.admits(request);
-        if (isWithin) {
-            admission.forward(from, request, subject, target);
-        }
-        return isWithin;
-    }
 }

@@ -42,7 +42,11 @@ public final class OwedPayouts {
     }
 
     public boolean freezes(long account) {
-        return !unbooked.isEmpty() && countsByAccount.containsKey(account);
+        return freezesAny() && countsByAccount.containsKey(account);
+    }
+
+    public boolean freezesAny() {
+        return !unbooked.isEmpty();
     }
 
     public boolean reserves(String reference) {

@@ -1,5 +1,7 @@
 package kestrel.funds.sessions;
 
+import kestrel.funds.changes.Slices;
+import kestrel.state.SideTasks;
 import static kestrel.state.RecordTable.NONE;
 
 import java.util.ArrayList;
@@ -37,40 +39,22 @@ public final class SessionRequests {
     private final Recorder recorder;
     private final Outbox outbox;
     private final Admission admission;
-    private final FastPath straightPath;
+    private final FastPath fastPath;
     private final RequestQueues queues;
     private final Capacity capacity;
     private final Int2ObjectHashMap<Attachment> attachments = new Int2ObjectHashMap<>();
 
-    private final RequestRun reader = new RequestRun();
-    private final Run[] runs = Stream.generate(Run::new).limit(Lookahead.GROUP).toArray(Run[]::new);
-    private final Request[] group =
-            Stream.generate(Request::new).limit(Lookahead.GROUP).toArray(Request[]::new);
-    private final int[] prefetched = new int[Lookahead.GROUP];
-    private final Prefetch prefetch;
+    private final RequestPipeline pipeline;
     private final AnswerRoom answerRoom;
-    private int runCount;
-    private int requestCount;
 
     /** Whether {@link FastPath#canUseFastPath} holds for the rest of the group. */
     private boolean canUseFastPath;
 
-    /** A run of requests, or the part of it that is in the group. */
-    private static final class Run {
-        final Envelope sender = new Envelope();
-        int origin;
-        long session;
-        long epoch;
-        long answeredUpTo;
-        int end;
-        boolean isDropped;
-        /** Cancels that go ahead of their message. */
-        boolean isEarly;
-    }
-
     public SessionRequests(
             FundsState state,
             Recorder recorder,
+            SideTasks tasks,
+            Slices slices,
             Outbox outbox,
             Admission admission,
             RequestQueues queues,
@@ -83,10 +67,10 @@ public final class SessionRequests {
         this.recorder = recorder;
         this.outbox = outbox;
         this.admission = admission;
-        straightPath = admission.straightPath;
+        fastPath = admission.fastPath;
         this.queues = queues;
         this.capacity = capacity;
-        this.prefetch = new Prefetch(state);
+        pipeline = new RequestPipeline(state, tasks, slices, this::decide);
         answerRoom = new AnswerRoom(sessions, recorder, capacity, waiters, this::sendBack);
     }
 
@@ -167,51 +151,19 @@ public final class SessionRequests {
         }
     }
 
-    /** The envelope to read the next message into. A run that waits in the group keeps it. */
+    /** The envelope to read the next message into. A run that is queued keeps it. */
     public Envelope nextEnvelope() {
-        return runs[runCount].sender;
+        return pipeline.nextEnvelope();
     }
 
-    /** Takes the run after {@link #nextEnvelope}. Runs are often short, so several are decided together, by {@link #flush}. */
+    /** Takes the run after {@link #nextEnvelope}. Runs are decided together, by {@link #flush}. */
     public void onRequests(int origin, Decoder message, boolean isEarly) {
-        reader.readHeader(message);
-        Run run = runs[runCount++];
-        run.origin = origin;
-        run.session = reader.session;
-        run.epoch = reader.epoch;
-        run.answeredUpTo = reader.answeredUpTo;
-        run.isDropped = false;
-        run.isEarly = isEarly;
-        while (true) {
-            while (requestCount < group.length && reader.next(message, group[requestCount])) {
-                prefetched[requestCount] = prefetch.decision(group[requestCount]);
-                requestCount++;
-            }
-            run.end = requestCount;
-            if (!message.hasRemaining()) {
-                break;
-            }
-            int place = runCount - 1;
-            flush();
-            runs[place] = runs[0];
-            runs[runCount++] = run;
-        }
-        if (runCount == runs.length) {
-            flush();
-        }
+        pipeline.add(origin, message, isEarly);
     }
 
     /** Decides the requests taken so far. The leader must call it before it does anything else with the state. */
     public void flush() {
-        if (runCount > 0) {
-            prefetch.fetch();
-            canUseFastPath = straightPath.canUseFastPath(requestCount);
-            for (int i = 0; i < runCount; i++) {
-                decide(runs[i], i == 0 ? 0 : runs[i - 1].end);
-            }
-            runCount = 0;
-            requestCount = 0;
-        }
+        pipeline.flush();
     }
 
     /** Counts a shard's work against the rate of the session's key, if the session is still attached. */
@@ -236,12 +188,23 @@ public final class SessionRequests {
         }
     }
 
-    private void decide(Run run, int first) {
+    private void decide(RequestGroup group) {
+        if (group.hasNamed) {
+            group.gather();
+        }
+        group.prefetch.fetch();
+        canUseFastPath = fastPath.canUseFastPath(group.requestCount);
+        for (int part = 0; part < group.partCount; part++) {
+            decide(group.runs[part], group, part == 0 ? 0 : group.ends[part - 1], group.ends[part]);
+        }
+    }
+
+    private void decide(Run run, RequestGroup group, int first, int end) {
         long keyTag = run.sender.keyTag();
         int slot = sessions.find(keyTag, run.session);
         Attachment from = attachment(slot, run.origin, run.sender.connection, run.epoch);
         if (run.isEarly) {
-            decideEarly(from, run, first);
+            decideEarly(from, run, group, first, end);
             return;
         }
         if (from == null) {
@@ -255,26 +218,26 @@ public final class SessionRequests {
         if (sessions.wouldFreeBlock(slot, run.answeredUpTo)) {
             recorder.forget(slot, run.answeredUpTo);
         }
-        if (!answerRoom.admits(from, run.end - first)) {
+        if (!answerRoom.admits(from, end - first)) {
             run.isDropped = true;
             return;
         }
-        admission.count(from, run.end - first);
+        admission.count(from, end - first);
         // Numbers rise within a run. Behind a backlog they are below the highest, which cancels have raised by going
         // ahead.
         long highest = sessions.highest(slot);
-        straightPath.startRun(run.sender);
         boolean isFenced = fences.firings(slot) != 0;
-        for (int i = first; i < run.end; i++) {
-            Request request = group[i];
+        for (int i = first; i < end; i++) {
+            Request request = group.requests[i];
             if (from.wasTakenEarly(request.number)) {
                 continue;
             }
+            group.accepted.lasting = request;
             boolean isNew = request.number > highest || sessions.isUnanswered(slot, request.number);
-            if (!canUseFastPath || !isNew || isFenced || !goesStraight(from, request, i)) {
+            if (!canUseFastPath || !isNew || isFenced || !takesFastPath(from, group, i)) {
                 admission.answerForwarded(from);
                 onRequest(from, run.sender, request);
-                canUseFastPath = canUseFastPath && straightPath.canUseFastPath(requestCount - i);
+                canUseFastPath = canUseFastPath && fastPath.canUseFastPath(group.requestCount - i);
             }
         }
         admission.answerForwarded(from);
@@ -282,23 +245,25 @@ public final class SessionRequests {
     }
 
     /** Those that their session does not allow to go ahead are left for their turn. */
-    private void decideEarly(@Nullable Attachment from, Run run, int first) {
+    private void decideEarly(@Nullable Attachment from, Run run, RequestGroup group, int first, int end) {
         // A number that is further on would make funds forget answers that are still to be given.
         for (int i = first;
                 from != null
                         && from.hold == null
-                        && i < run.end
-                        && group[i].number - run.answeredUpTo <= RequestRun.WINDOW;
+                        && i < end
+                        && group.requests[i].number - run.answeredUpTo <= RequestRun.WINDOW;
                 i++) {
-            from.noteTakenEarly(group[i].number);
-            onRequest(from, run.sender, group[i]);
+            from.noteTakenEarly(group.requests[i].number);
+            onRequest(from, run.sender, group.requests[i]);
         }
     }
 
-    private boolean goesStraight(Attachment from, Request request, int index) {
-        return queues.isClearFor(from, request.account)
-                && prefetch.isIdFree(request, index)
-                && straightPath.accepts(from, request, prefetch.likelySubject(request, prefetched[index]));
+    private boolean takesFastPath(Attachment from, RequestGroup group, int index) {
+        Request request = group.requests[index];
+        return group.isSound[index]
+                && queues.isClearFor(from, request.account)
+                && group.prefetch.isIdFree(request, index)
+                && fastPath.accepts(from, request, group.prefetch.likelySubject(request, group.prefetched[index]));
     }
 
     private void onRequest(Attachment from, Envelope sender, Request request) {

@@ -45,13 +45,18 @@ public final class Bytes {
      * from the offset.
      */
     static int putWideVarint(byte[] bytes, int offset, long value) {
-        if (value >>> 28 == 0 || value >>> 56 != 0) {
+        return value >>> 28 == 0 ? putVarint(bytes, offset, value) : putVarintAtOnce(bytes, offset, value);
+    }
+
+    /** As {@link #putWideVarint}, for a number whose length cannot be predicted. */
+    public static int putVarintAtOnce(byte[] bytes, int offset, long value) {
+        if (value >>> 56 != 0) {
             return putVarint(bytes, offset, value);
         }
         long bits = (value & 0x0FFF_FFFFL) | (value << 4 & 0x0FFF_FFFF_0000_0000L);
         bits = (bits & 0x0000_3FFF_0000_3FFFL) | (bits << 2 & 0x3FFF_0000_3FFF_0000L);
         bits = (bits & 0x007F_007F_007F_007FL) | (bits << 1 & 0x7F00_7F00_7F00_7F00L);
-        int spareBytes = Long.numberOfLeadingZeros(bits) / Byte.SIZE;
+        int spareBytes = Long.numberOfLeadingZeros(bits | 1) / Byte.SIZE;
         putLong(bytes, offset, bits | (0x0080_8080_8080_8080L >>> (spareBytes * Byte.SIZE)));
         return offset + Long.BYTES - spareBytes;
     }

@@ -233,10 +233,11 @@ public final class EventLoop implements Platform, AutoCloseable {
 
     @Override
     public SpareThread newSpareThread(String name) {
-        if (Runtime.getRuntime().availableProcessors() < leastCoresForOffloadThread + CORES_FOR_SPARE_THREAD) {
+        int cores = Runtime.getRuntime().availableProcessors();
+        if (cores < leastCoresForOffloadThread + CORES_FOR_SPARE_THREAD) {
             return SpareThread.NONE;
         }
-        spareThreads.add(new RealSpareThread(name));
+        spareThreads.add(new RealSpareThread(name, () -> IdleCores.isCrowded(cores)));
         return spareThreads.getLast();
     }
 

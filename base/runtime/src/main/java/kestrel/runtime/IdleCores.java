@@ -20,6 +20,17 @@ final class IdleCores {
         return nanos(cores, Files.readAllLines(Path.of("/proc/stat")));
     }
 
+    /** Whether far more threads want to run now than there are cores. False where the system does not say. */
+    static boolean isCrowded(int cores) {
+        try {
+            // As in "0.50 0.40 0.30 2/700 12345".
+            String running = Files.readString(Path.of("/proc/loadavg")).split("[ /]", -1)[3];
+            return Integer.parseInt(running) > cores + cores / 4;
+        } catch (IOException _) {
+            return false;
+        }
+    }
+
     double nanos(BitSet cores, List<String> stat) {
         long ticks = 0;
         for (String line : stat) {

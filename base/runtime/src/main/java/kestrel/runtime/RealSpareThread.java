@@ -6,37 +6,50 @@ import kestrel.platform.SpareThread;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Sleeps until it is offered work, and polls for more while that keeps coming. If it loses its core in the middle of some, its owner has to
- * wait. So after such a stall it stays away for long enough that stalls cost the owner at most a twentieth of its time.
+ * Sleeps until it is offered work, and polls for more while that keeps coming. It is of use only on a core that is idle: its owner has to wait
+ * for whatever it was doing when it lost its core. So it stays away while the host is crowded, and after a stall.
  */
 public final class RealSpareThread implements SpareThread, AutoCloseable {
-    /** Longer than the gap between two rounds of a busy machine. */
-    private static final long LINGER_NANOS = 300_000;
+    /** Longer than a busy machine spends on anything else. A wake costs its owner as much as a piece of work saves. */
+    private static final long LINGER_NANOS = 1_000_000;
 
     /** A piece of work takes tens of microseconds. */
     private static final long STALL_NANOS = 500_000;
 
-    private static final int REST_PER_STALL = 20;
-    private static final long LONGEST_REST_NANOS = 1_000_000_000;
+    private static final long LOOK_GAP_NANOS = 20_000_000;
+    private static final long REST_NANOS = 50_000_000;
+
+    private enum State {
+        ASLEEP,
+        /** Woken, and not yet running, or staying away. */
+        AWAY,
+        HELPING
+    }
 
     private final Thread thread;
+    private final BooleanSupplier isHostCrowded;
     private volatile @Nullable BooleanSupplier work;
-    private volatile boolean asleep;
+    private volatile State state = State.ASLEEP;
     private volatile boolean closed;
+    private long lookAtNanos = System.nanoTime();
 
-    public RealSpareThread(String name) {
-        thread = Thread.ofPlatform().name(name).daemon().start(this::serve);
+    public RealSpareThread(String name, BooleanSupplier isHostCrowded) {
+        this.isHostCrowded = isHostCrowded;
+        thread = Thread.ofPlatform().name(name).daemon().unstarted(this::serve);
+        thread.start();
     }
 
     @Override
-    public void offer(BooleanSupplier next) {
+    public boolean offer(BooleanSupplier next) {
         if (!next.equals(work)) {
             work = next;
         }
-        if (asleep) {
-            asleep = false;
+        State found = state;
+        if (found == State.ASLEEP) {
+            state = State.AWAY;
             LockSupport.unpark(thread);
         }
+        return found == State.HELPING;
     }
 
     @Override
@@ -48,22 +61,30 @@ public final class RealSpareThread implements SpareThread, AutoCloseable {
     /** An offer that comes just as it falls asleep is missed, and the next one wakes it. */
     private void serve() {
         while (!closed) {
-            long stallNanos = help();
+            LockSupport.park(this);
+            if (!help()) {
+                state = State.AWAY;
+                LockSupport.parkNanos(this, REST_NANOS);
+            }
             // The work would keep a machine that has been replaced in memory.
             work = null;
-            if (stallNanos > 0) {
-                LockSupport.parkNanos(this, Math.min(stallNanos * REST_PER_STALL, LONGEST_REST_NANOS));
-            } else {
-                asleep = true;
-                LockSupport.park(this);
-            }
+            state = State.ASLEEP;
         }
     }
 
-    /** Returns how long it stalled, or zero if the work ran out. */
-    private long help() {
+    /** Returns true once the work has run out, and false if it is short of a core. */
+    private boolean help() {
         long nowNanos = System.nanoTime();
         for (long workedAt = nowNanos; nowNanos - workedAt < LINGER_NANOS; ) {
+            if (nowNanos - lookAtNanos >= 0) {
+                if (isHostCrowded.getAsBoolean()) {
+                    return false;
+                }
+                lookAtNanos = nowNanos + LOOK_GAP_NANOS;
+            }
+            if (state != State.HELPING) {
+                state = State.HELPING;
+            }
             long beganAt = nowNanos;
             BooleanSupplier offered = work;
             boolean worked = offered != null && offered.getAsBoolean();
@@ -71,11 +92,11 @@ public final class RealSpareThread implements SpareThread, AutoCloseable {
             if (!worked) {
                 Thread.onSpinWait();
             } else if (nowNanos - beganAt > STALL_NANOS) {
-                return nowNanos - beganAt;
+                return false;
             } else {
                 workedAt = nowNanos;
             }
         }
-        return 0;
+        return true;
     }
 }

@@ -113,6 +113,7 @@ final class SimProcess implements Platform, Network {
             for (int left = random.nextInt(4); left > 0 && work.getAsBoolean(); ) {
                 left--;
             }
+            return random.nextInt(4) != 0;
         };
     }
 

@@ -2,7 +2,6 @@ package kestrel.state;
 
 import java.util.List;
 import java.util.Optional;
-import java.util.function.BooleanSupplier;
 import kestrel.protocol.Encoder;
 import kestrel.protocol.Reason;
 import kestrel.protocol.client.ReportCursor;
@@ -15,9 +14,6 @@ public interface LeaderContext {
 
     /** The open batch's body. Writing to it, or to a slice, or replying, makes the frame seal the batch soon. */
     Encoder body();
-
-    /** Has a spare thread, if there is one, call this until it has returned false for a while. See {@link SideTasks}. */
-    default void offerToSpareThread(BooleanSupplier work) {}
 
     Encoder slice(int lane);
 

@@ -10,7 +10,7 @@ import java.util.Arrays;
  *
  * <p>In real work each cache miss waits for the one before. Here a group's keys and slots are first gathered, and then
  * loaded in loops so short, and so free of branches, that dozens of misses overlap. All of it is a hint: a key need not
- * exist, a slot need not be in use, and what does not fit is dropped.
+ * exist, a slot need not be in use, and what does not fit is dropped. Adding keys and slots reads nothing of the table, so another thread may do that.
  */
 public final class Lookahead {
     /** How many steps of work to gather before fetching for them. */
@@ -23,6 +23,7 @@ public final class Lookahead {
     private static final int DROPPED = CAPACITY;
 
     private final RecordTable table;
+    private final KeyHash hash;
     private final long[] hashes = new long[CAPACITY];
     private final int[] slots = new int[2 * CAPACITY + 1];
     private final long[] addresses = new long[2 * CAPACITY];
@@ -38,6 +39,7 @@ public final class Lookahead {
 
     public Lookahead(RecordTable table) {
         this.table = table;
+        hash = table.hash;
         // So that no order of calls can read memory that is not ours.
         Arrays.fill(addresses, Chunks.ZEROS);
         Arrays.fill(buckets, Chunks.ZEROS);
@@ -48,7 +50,7 @@ public final class Lookahead {
         if (keyCount == CAPACITY) {
             return DROPPED;
         }
-        hashes[keyCount] = table.hash(keyA, keyB);
+        hashes[keyCount] = hash.of(keyA, keyB);
         return keyCount++;
     }
 
@@ -64,13 +66,15 @@ public final class Lookahead {
 
     public void addSlot(int slot) {
         if (slotCount < CAPACITY) {
-            slots[slotCount++] = Integer.compareUnsigned(slot, table.slotLimit()) < 0 ? slot : NONE;
+            slots[slotCount++] = slot;
         }
     }
 
-    /** Adds the slots that so many inserts will take. It goes before any other slot is added. */
+    /** Adds the slots that so many inserts will take. */
     public void addFreeSlots(int count) {
-        slotCount = table.nextFreeSlots(Math.min(count, CAPACITY), slots);
+        int fitting = Math.min(count, CAPACITY - slotCount);
+        table.nextFreeSlots(fitting, slots, slotCount);
+        slotCount += fitting;
     }
 
     /** Adds the slots that another table's fetched records have in the high half of their first field. */
@@ -99,7 +103,7 @@ public final class Lookahead {
         firstOfKeys = slotCount;
         slotCount += keyCount;
         keyCount = 0;
-        table.readCovered(slots, slotCount, addresses);
+        table.findRows(slots, slotCount, addresses);
         // A pass for each cache line. Three loads in one turn took three times as long.
         long last = table.rowBytes - Long.BYTES;
         sum += touch(addresses, slotCount, 0) + touch(addresses, slotCount, last);
@@ -118,7 +122,7 @@ public final class Lookahead {
     /** Follows {@link #fetchRecords}. Loads what removing the first {@code count} slots' records would change. */
     public void fetchForRemoval(int count) {
         for (int i = 0; i < count; i++) {
-            others[i] = table.bucketHolding(table.readCovered(slots[i]));
+            others[i] = table.bucketHolding(addresses[i]);
         }
         sum += touch(others, count, 0);
     }
@@ -129,7 +133,7 @@ public final class Lookahead {
 
     /** May be {@link RecordTable#NONE}, or a slot that is not in use, whose fields read as zero. */
     public int slot(int index) {
-        return index < slotCount ? slots[index] : NONE;
+        return index < slotCount && Rows.isWithin(slots[index], table.slotLimit()) ? slots[index] : NONE;
     }
 
     public void clear() {

@@ -39,9 +39,6 @@ public final class RecordTable extends Rows {
     private static final int RECORDS_PER_BUCKET = 2;
     private static final int SHARE_SLOTS = 1 << 14;
 
-    private static final long ODD_A = 0x9E37_79B9_7F4A_7C15L;
-    private static final long ODD_B = 0xD6E8_FEB8_6659_FD93L;
-
     // What a record in the undo log says has happened. The slot is in the low half.
     private static final long TOOK_FREE_SLOT = 0;
     private static final long TOOK_NEW_SLOT = 1L << Integer.SIZE;
@@ -53,6 +50,8 @@ public final class RecordTable extends Rows {
         /** The record can be read. The sign is 1 if it has just come back, and -1 if it is about to go. */
         void count(int slot, int sign);
     }
+
+    final KeyHash hash = new KeyHash();
 
     private final int undoNumber;
     private final Buckets buckets;
@@ -66,8 +65,6 @@ public final class RecordTable extends Rows {
     private int slotLimit = 1;
     private int bucketCount = FIRST_BUCKETS;
     private int highBit = FIRST_BUCKETS;
-    private long saltA = ODD_A;
-    private long saltB = ODD_B;
     /** Keeps the compiler from dropping the loads. */
     long fetched;
 
@@ -303,14 +300,10 @@ public final class RecordTable extends Rows {
         return prepareToWrite(slot, (slot | (chunkRows() - 1)) + 1);
     }
 
-    long hash(long keyA, long keyB) {
-        return fold(fold(keyA ^ saltA, keyB ^ saltB), ODD_A);
-    }
-
     /** A key's <em>home</em>: the high half of its hash, and below that its bucket. It holds until the next insert. */
     long homeOf(long keyA, long keyB) {
-        long hash = hash(keyA, keyB);
-        return (hash & ~NEXT_MASK) | bucketFor(hash);
+        long hashed = hash.of(keyA, keyB);
+        return (hashed & ~NEXT_MASK) | bucketFor(hashed);
     }
 
     /** While this stays the same, each key keeps its bucket. */
@@ -325,14 +318,12 @@ public final class RecordTable extends Rows {
         }
     }
 
-    /** Gives the slots that the next inserts will take if nothing is removed first, as far as those have been used before. */
-    int nextFreeSlots(int wanted, int[] slots) {
+    /** Gives the slots that so many inserts will take, if nothing is removed first. */
+    void nextFreeSlots(int count, int[] slots, int first) {
         int free = slotLimit - 1 - size;
-        int count = Math.min(wanted, free);
         for (int i = 0; i < count; i++) {
-            slots[i] = (int) freeSlots.get(free - 1 - i);
+            slots[first + i] = i < free ? (int) freeSlots.get(free - 1 - i) : slotLimit + i - free;
         }
-        return count;
     }
 
     private int bucketFor(long hash) {
@@ -353,25 +344,22 @@ public final class RecordTable extends Rows {
 
     void salt(long salt) {
         Invariant.check(size == 0, "a table is salted while it is empty");
-        saltA = ODD_A ^ salt;
-        saltB = ODD_B ^ fold(salt, ODD_B);
+        hash.salt(salt);
     }
 
     void saltLike(RecordTable other) {
-        saltA = other.saltA;
-        saltB = other.saltB;
+        hash.saltLike(other.hash);
     }
 
     void save(Encoder out) {
-        out.varint(size).varint(slotLimit).varint(bucketCount).i64(saltA).i64(saltB);
+        hash.save(out.varint(size).varint(slotLimit).varint(bucketCount));
     }
 
     void load(Decoder in) {
         size = in.count();
         slotLimit = in.count();
         bucketCount = in.count();
-        saltA = in.i64();
-        saltB = in.i64();
+        hash.load(in);
     }
 
     /** What the records and the index take, as far as the counters tell. */
@@ -432,7 +420,7 @@ public final class RecordTable extends Rows {
         }
         long loaded = Lookahead.touch(wanted, count, 0);
         // Stored seldom, since the threads would fight over the field.
-        if (loaded == ODD_A) {
+        if (loaded == Long.MAX_VALUE) {
             fetched = loaded;
         }
         for (int i = 0; i < count; i++) {
@@ -555,10 +543,5 @@ public final class RecordTable extends Rows {
 
     private long bucketIn(long link) {
         return buckets.address((int) (link >>> BUCKET_SHIFT) & (MAX_BUCKETS - 1));
-    }
-
-    /** Both halves of a 128-bit product, so that every bit depends on all of both factors. */
-    private static long fold(long a, long b) {
-        return (a * b) ^ Math.multiplyHigh(a, b);
     }
 }

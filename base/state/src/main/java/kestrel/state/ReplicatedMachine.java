@@ -1,5 +1,7 @@
 package kestrel.state;
 
+import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 import kestrel.protocol.Decoder;
 import kestrel.protocol.Venue;
 import org.jspecify.annotations.Nullable;
@@ -10,6 +12,12 @@ import org.jspecify.annotations.Nullable;
  */
 public interface ReplicatedMachine extends StateMachine {
     void apply(long stamp, Batch batch);
+
+    /**
+     * From now on the machine offers its {@link SideTasks} to this thread, which may call what it is offered for as long as it likes, or
+     * never. It answers whether it is ready to.
+     */
+    default void useSpareThread(Predicate<BooleanSupplier> thread) {}
 
     /** Takes over as leader. The result is used until the member steps down, which it does just after a seal. */
     Leadership lead(LeaderContext context);

@@ -86,11 +86,17 @@ abstract sealed class Rows permits LongArray, RecordTable {
         return chunks[row >>> rowShift] + start(row);
     }
 
-    /** As {@link #readCovered}, for many. */
-    final void readCovered(int[] rows, int count, long[] addresses) {
+    /** As {@link #readCovered}, for many. Any that is not covered becomes row zero. */
+    final void findRows(int[] rows, int count, long[] addresses) {
         long[] known = chunks;
+        int limit = (int) Math.min(Integer.MAX_VALUE, (long) known.length << rowShift);
+        int shift = rowShift;
+        int mask = rowMask;
+        long bytes = rowBytes;
         for (int i = 0; i < count; i++) {
-            addresses[i] = known[rows[i] >>> rowShift] + start(rows[i]);
+            int row = rows[i] & (~rows[i] & (rows[i] - limit)) >> 31;
+            rows[i] = row;
+            addresses[i] = known[row >>> shift] + (row & mask) * bytes;
         }
     }
 

@@ -4,7 +4,7 @@ import java.util.Objects;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
-import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,7 +19,6 @@ public final class SideTasks {
 
     private static final long SLEEP_NANOS = 20_000;
 
-    private final Consumer<BooleanSupplier> spareThread;
     private final BooleanSupplier runNext = this::runNext;
     private final @Nullable Runnable[] tasks = new Runnable[CAPACITY];
     private final AtomicLong added = new AtomicLong();
@@ -29,9 +28,16 @@ public final class SideTasks {
 
     private volatile @Nullable Throwable failure;
 
-    /** See {@link LeaderContext#offerToSpareThread}. */
-    public SideTasks(Consumer<BooleanSupplier> spareThread) {
-        this.spareThread = spareThread;
+    private Predicate<BooleanSupplier> spareThread = _ -> false;
+
+    /** See {@link ReplicatedMachine#useSpareThread}. */
+    public void offerTo(Predicate<BooleanSupplier> thread) {
+        spareThread = thread;
+    }
+
+    /** Returns whether a spare thread is looking for tasks. If not, one may come soon. */
+    public boolean callForHelp() {
+        return spareThread.test(runNext);
     }
 
     /** Returns the ticket for {@link #finish}. */
@@ -40,7 +46,7 @@ public final class SideTasks {
         finish(ticket - CAPACITY);
         tasks[(int) (ticket % CAPACITY)] = task;
         added.set(ticket);
-        spareThread.accept(runNext);
+        var _ = callForHelp();
         return ticket;
     }
 

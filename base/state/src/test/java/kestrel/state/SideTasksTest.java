@@ -7,15 +7,16 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class SideTasksTest {
+    private final SideTasks tasks = new SideTasks();
     private final List<Integer> ran = new ArrayList<>();
 
     @Test
     void withNoSpareThreadTheMachineRunsOnlyWhatItNeeds() {
-        SideTasks tasks = new SideTasks(_ -> {});
         tasks.add(() -> ran.add(1));
         long second = tasks.add(() -> ran.add(2));
         tasks.add(() -> ran.add(3));
@@ -30,9 +31,12 @@ class SideTasksTest {
     void threadsThatRaceRunEachTaskOnceAndInOrder() {
         List<Integer> numbers = IntStream.range(0, 50_000).boxed().toList();
         try (ExecutorService threads = Executors.newFixedThreadPool(2)) {
-            SideTasks tasks = new SideTasks(work -> threads.execute(() -> {
-                var _ = work.getAsBoolean();
-            }));
+            tasks.offerTo(work -> {
+                threads.execute(() -> {
+                    var _ = work.getAsBoolean();
+                });
+                return true;
+            });
             numbers.forEach(number -> tasks.add(() -> ran.add(number)));
             tasks.finishAll();
             assertThat(ran.equals(numbers)).isTrue();
@@ -41,7 +45,7 @@ class SideTasksTest {
 
     @Test
     void aFailureOnTheSpareThreadIsThrownAtTheMachineAndNothingRunsAfterIt() {
-        SideTasks tasks = new SideTasks(work -> assertThat(work.getAsBoolean()).isTrue());
+        tasks.offerTo(BooleanSupplier::getAsBoolean);
         tasks.add(() -> Invariant.check(false, "a task holds"));
 
         assertThatThrownBy(() -> tasks.add(() -> ran.add(1))).hasMessageContaining("a task holds");

@@ -68,11 +68,13 @@ final class Chain {
     Chain(Venue venue, Conditions conditions) {
         isInSnapshot = conditions.isInSnapshot();
         int shardCount = venue.listing().shards();
-        pilot = new Leader(venue, conditions.uncommitted(), SpareThread.NONE);
-        leader = new Leader(
-                venue,
-                conditions.uncommitted(),
-                conditions.hasSpareThread() ? new RealSpareThread("spare") : SpareThread.NONE);
+        pilot = new Leader(venue, conditions.uncommitted());
+        leader = new Leader(venue, conditions.uncommitted());
+        if (conditions.hasSpareThread()) {
+            SpareThread spareThread = new RealSpareThread("spare", () -> false);
+            leader.machine.useSpareThread(spareThread::offer);
+            follower.useSpareThread(spareThread::offer);
+        }
         shards = Stream.generate(() -> new MatchingMachine(new Memory()))
                 .limit(shardCount)
                 .toList();

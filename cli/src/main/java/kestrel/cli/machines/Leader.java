@@ -2,10 +2,8 @@ package kestrel.cli.machines;
 
 import java.util.ArrayDeque;
 import java.util.List;
-import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import kestrel.funds.FundsMachine;
-import kestrel.platform.SpareThread;
 import kestrel.protocol.Decoder;
 import kestrel.protocol.Encoder;
 import kestrel.protocol.Reason;
@@ -32,11 +30,9 @@ final class Leader implements LeaderContext {
     private final Decoder in = new Decoder();
     private final int shardCount;
     private final int mostUncommitted;
-    private final SpareThread spareThread;
     private long micros = 1_800_000_000_000_000L;
 
-    Leader(Venue venue, int mostUncommitted, SpareThread spareThread) {
-        this.spareThread = spareThread;
+    Leader(Venue venue, int mostUncommitted) {
         this.mostUncommitted = mostUncommitted;
         shardCount = venue.listing().shards();
         slices = Stream.generate(Encoder::new).limit(venue.listing().lanes()).toList();
@@ -85,11 +81,6 @@ final class Leader implements LeaderContext {
     @Override
     public Encoder slice(int lane) {
         return slices.get(lane);
-    }
-
-    @Override
-    public void offerToSpareThread(BooleanSupplier work) {
-        spareThread.offer(work);
     }
 
     @Override

@@ -9,6 +9,7 @@ import kestrel.log.Log;
 import kestrel.log.Restored;
 import kestrel.log.SnapshotHeader;
 import kestrel.platform.OffloadThread;
+import kestrel.platform.SpareThread;
 import kestrel.protocol.Venue;
 import kestrel.replication.consensus.ReplicatedLog;
 import kestrel.state.Invariant;
@@ -100,12 +101,13 @@ final class AppliedState {
      * Has about {@code bytes} more of the entries before {@code limit} applied. Returns false if the next one cannot be read,
      * with all before it applied. Those after {@code commitStamp} can be undone.
      */
-    boolean apply(Log log, long limit, long commitStamp, int bytes) {
+    boolean apply(Log log, long limit, long commitStamp, int bytes, SpareThread spareThread) {
         Applier piece = unused.isEmpty() ? new Applier(machine, feedback, memory.undoLog()) : unused.pop();
         piece.end = givenUpTo();
         piece.chain = running.isEmpty() ? chain : running.getLast().chain;
         piece.stampBefore = running.isEmpty() ? stamp : running.getLast().stamp;
         piece.commitStamp = commitStamp;
+        piece.spareThread = spareThread;
         long end = Math.min(limit, piece.end + bytes);
         for (Block block; piece.end < end && (block = log.readNow(piece.end, piece.chain)) != null; ) {
             piece.add(entry.read(block, piece.end));

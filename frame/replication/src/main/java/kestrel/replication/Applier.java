@@ -2,6 +2,7 @@ package kestrel.replication;
 
 import kestrel.log.Cursor;
 import kestrel.log.Entry;
+import kestrel.platform.SpareThread;
 import kestrel.protocol.Decoder;
 import kestrel.protocol.Encoder;
 import kestrel.protocol.Venue;
@@ -20,6 +21,7 @@ final class Applier implements Runnable {
     private final BatchReader batch = new BatchReader();
 
     long ticket;
+    SpareThread spareThread = SpareThread.NONE;
     /** Of the entry before its first. */
     long stampBefore;
     /** The entries after this stamp may yet be dropped. */
@@ -56,6 +58,7 @@ final class Applier implements Runnable {
 
     @Override
     public void run() {
+        machine.useSpareThread(spareThread::offer);
         reader.wrap(entries);
         undoLog.forgetUpTo(commitStamp);
         for (long before = stampBefore; reader.hasRemaining(); ) {

@@ -3,7 +3,6 @@ package kestrel.replication;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import kestrel.log.Cursor;
 import kestrel.platform.SpareThread;
@@ -31,7 +30,6 @@ final class Decider implements LeaderContext {
 
     private final ReplicatedMachine machine;
     private final UndoLog undoLog;
-    private final SpareThread spareThread;
     private final FeedbackCursors cursors;
     private final ClusterMemory heapCensus;
     private final boolean needsWitness;
@@ -67,7 +65,6 @@ final class Decider implements LeaderContext {
             long diskBudgetBytes,
             Round first) {
         this.partition = partition;
-        this.spareThread = spareThread;
         machine = state.machine;
         cursors = state.feedback;
         undoLog = state.memory.undoLog();
@@ -89,6 +86,7 @@ final class Decider implements LeaderContext {
             var taken = state.feedback.cursor(shard);
             results.advance(shard, taken.position(), taken.chain());
         }
+        machine.useSpareThread(spareThread::offer);
         leadership = machine.lead(this);
     }
 
@@ -148,11 +146,6 @@ final class Decider implements LeaderContext {
     @Override
     public Encoder slice(int lane) {
         return batch.slice(lane);
-    }
-
-    @Override
-    public void offerToSpareThread(BooleanSupplier work) {
-        spareThread.offer(work);
     }
 
     @Override

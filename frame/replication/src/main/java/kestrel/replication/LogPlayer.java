@@ -4,6 +4,7 @@ import java.util.function.Supplier;
 import kestrel.pipeline.Store;
 import kestrel.platform.Agent;
 import kestrel.platform.OffloadThread;
+import kestrel.platform.SpareThread;
 import kestrel.replication.consensus.ReplicatedLog;
 import org.jspecify.annotations.Nullable;
 
@@ -11,15 +12,24 @@ import org.jspecify.annotations.Nullable;
 final class LogPlayer {
     private static final long GAP_NANOS = 4_000_000;
 
+    /** Some 15,000 requests. A follower that is less far behind does without the spare thread, which would take a core to save a quarter of one. */
+    private static final long HURRIED_BYTES = 512 << 10;
+
     private final Store<?> store;
     private final OffloadThread offloadThread;
+    private final SpareThread spareThread;
     private final Supplier<@Nullable AppliedState> current;
     private long dueAt;
 
     /** @param current the member's state, which is null while it is being loaded */
-    LogPlayer(Store<?> store, OffloadThread offloadThread, Supplier<@Nullable AppliedState> current) {
+    LogPlayer(
+            Store<?> store,
+            OffloadThread offloadThread,
+            SpareThread spareThread,
+            Supplier<@Nullable AppliedState> current) {
         this.store = store;
         this.offloadThread = offloadThread;
+        this.spareThread = spareThread;
         this.current = current;
     }
 
@@ -44,7 +54,12 @@ final class LogPlayer {
             dueAt = nowNanos + GAP_NANOS;
             bytes = Math.max(bytes, 2 * Backlog.LARGE_BYTES);
         }
-        if (!state.apply(log.log, limit, log.commitStamp(), bytes)) {
+        if (!state.apply(
+                log.log,
+                limit,
+                log.commitStamp(),
+                bytes,
+                leading || behind > HURRIED_BYTES ? spareThread : SpareThread.NONE)) {
             repair(state.position(), log.commit());
             return Agent.IDLE;
         }

@@ -6,6 +6,7 @@ import kestrel.log.Block;
 import kestrel.log.Log;
 import kestrel.log.Restored;
 import kestrel.platform.OffloadThread;
+import kestrel.platform.SpareThread;
 import kestrel.protocol.Decoder;
 import kestrel.protocol.MalformedException;
 import kestrel.protocol.Split;
@@ -35,7 +36,7 @@ public final class OfflineLog {
     /** Replays what has been added to the log. */
     public void catchUp() {
         while (state.position() < log.end()) {
-            if (!state.apply(log, log.end(), Long.MAX_VALUE, PIECE_BYTES)) {
+            if (!state.apply(log, log.end(), Long.MAX_VALUE, PIECE_BYTES, SpareThread.NONE)) {
                 throw new MalformedException("the funds log cannot be read at position " + state.position());
             }
         }

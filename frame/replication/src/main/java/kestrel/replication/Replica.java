@@ -140,7 +140,7 @@ public abstract sealed class Replica<A extends LogAuthor> implements Source, Sto
         role = isCopied
                 ? new Standby<>(new StandbyMember(group, site, store, healing.health, new StandbyFrame(this)))
                 : firstLiveRole();
-        player = new LogPlayer(store, group.offloadThread, () -> state);
+        player = new LogPlayer(store, group.offloadThread, group.spareThread, () -> state);
         host.add(store.service(), this);
         serve(host.mesh());
     }

@@ -1,6 +1,8 @@
 package kestrel.funds;
 
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import kestrel.funds.changes.Change;
 import kestrel.funds.changes.Replayer;
 import kestrel.funds.changes.RevocationCheck;
@@ -53,6 +55,11 @@ public final class FundsMachine implements ReplicatedMachine {
             broken.initCause(e);
             throw broken;
         }
+    }
+
+    @Override
+    public void useSpareThread(Predicate<BooleanSupplier> thread) {
+        state.sideTasks.offerTo(thread);
     }
 
     @Override

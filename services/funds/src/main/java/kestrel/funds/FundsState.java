@@ -64,6 +64,7 @@ import kestrel.state.Invariant;
 import kestrel.state.Memory;
 import kestrel.state.PartFills;
 import kestrel.state.Rules;
+import kestrel.state.SideTasks;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -116,6 +117,9 @@ public final class FundsState {
 
     /** Steers a leader's decisions, and is no part of the replicated state. */
     public final VenueLag lag = new VenueLag(this);
+
+    /** No part of the replicated state either. None is left once a batch has been sealed or applied. */
+    public final SideTasks sideTasks = new SideTasks();
 
     private final Memory memory;
     private @Nullable Venue venue;

@@ -33,9 +33,7 @@ public final class Outbox {
     }
 
     public void answer(Attachment to, Acceptances accepted) {
-        for (int i = 0; i < accepted.count(); i++) {
-            run.writeAccepted(accepted.number(i), accepted.locked(i), runFor(to));
-        }
+        accepted.writeTo(run, runFor(to));
     }
 
     public void answerTooOld(Attachment to, long number) {

@@ -8,7 +8,10 @@ import kestrel.protocol.Pair;
 import kestrel.protocol.Request;
 import kestrel.state.Lookahead;
 
-/** Gathers what a group of changes will touch, and fetches it table by table, since orders name the other records. */
+/**
+ * Gathers what a group of changes will touch, and fetches it table by table, since orders name the other records. Any thread may gather, but for
+ * what has to do with receipts.
+ */
 public final class Prefetch {
     private final FundsState state;
     /** Ids that are expected to be free. */
@@ -37,6 +40,9 @@ public final class Prefetch {
     private int lastFilled;
     private int filledBefore;
 
+    /** Keeps the compiler from dropping the loads. */
+    long fetched;
+
     public Prefetch(FundsState state) {
         this.state = state;
         newOrders = state.orders.lookahead();
@@ -50,20 +56,31 @@ public final class Prefetch {
         finishedOrders = state.orders.lookahead();
     }
 
+    /** For requests that another core may have decoded. This loop is short, so its cache misses overlap. */
+    public void fetchDecoded(Request[] requests, int count) {
+        long loaded = 0;
+        for (int i = 0; i < count; i++) {
+            loaded += requests[i].account + requests[i].locked + requests[i].tif.ordinal();
+        }
+        fetched = loaded;
+    }
+
     /** What deciding the request needs. It need not be valid. Returns a number for {@link #likelySubject}. */
     public int decision(Request request) {
-        decides = true;
         newOrders.addKey(request.account, request.clientOrderId);
-        if (request.once()) {
-            receipt(request.account, request.clientOrderId);
-            if (request.action == Action.CANCEL) {
-                return order(request.account, request.target);
-            } else if (request.action == Action.NEW) {
-                receipt(-request.account, RepeatCheck.idOfMiss(request.order(), state.originOf(request.pair)));
-                state.tracked.expectNote(request.account, request.clientOrderId);
-            }
+        return request.once() && request.action == Action.CANCEL
+                ? order(request.account, request.target)
+                : subject(request);
+    }
+
+    /** What more it needs if it is marked once. */
+    public void namedDecision(Request request) {
+        decides = true;
+        receipt(request.account, request.clientOrderId);
+        if (request.action == Action.NEW) {
+            receipt(-request.account, RepeatCheck.idOfMiss(request.order(), state.originOf(request.pair)));
+            state.tracked.expectNote(request.account, request.clientOrderId);
         }
-        return subject(request);
     }
 
     /** What accepting the request needs. Returns a number for {@link #likelySubject}. */
@@ -71,11 +88,15 @@ public final class Prefetch {
         if (request.action == Action.NEW) {
             newOrders.addKey(request.account, request.clientOrderId);
         }
-        if (request.once() && (request.action != Action.NEW || !state.rules.keepReceiptsInRing())) {
+        return subject(request);
+    }
+
+    /** What more it needs if it is marked once. */
+    public void namedAcceptance(Request request) {
+        if (request.action != Action.NEW || !state.rules.keepReceiptsInRing()) {
             receipt(request.account, request.clientOrderId);
             state.tracked.expectNote(request.account, request.clientOrderId);
         }
-        return subject(request);
     }
 
     /** An order, with its balance and its stake. Returns a number for {@link #likelyOrder}. */
@@ -184,12 +205,15 @@ public final class Prefetch {
         for (int i = 0; i < orders.slotCount(); i++) {
             stakes.addSlot(state.orders.stake(orders.slot(i)));
         }
+        int keys = 0;
         for (int i = 0; i < payerCount; i++) {
             if (state.stakes.needsTable(payers.slot(i), payerShards[i])) {
+                keys++;
                 stakes.addKey(state.balances.account(payers.slot(i)), payerShards[i]);
             }
         }
         int bySlot = stakes.slotCount();
+        stakes.addFreeSlots(keys);
         stakes.fetchBuckets();
         stakes.fetchRecords();
         stakes.fetchForRemoval(bySlot);

@@ -6,7 +6,6 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import java.util.zip.CRC32C;
@@ -71,7 +70,6 @@ final class FakeGroup implements LeaderContext {
 
     long micros;
     long doubtMicros;
-    Consumer<BooleanSupplier> spareThread = _ -> {};
 
     private final int partition;
     private final Limits limits;
@@ -259,11 +257,6 @@ final class FakeGroup implements LeaderContext {
     @Override
     public void requestSeal() {
         sealRequested = true;
-    }
-
-    @Override
-    public void offerToSpareThread(BooleanSupplier work) {
-        spareThread.accept(work);
     }
 
     @Override

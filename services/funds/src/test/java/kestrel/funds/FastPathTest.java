@@ -11,7 +11,7 @@ import java.util.TreeSet;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.function.BooleanSupplier;
-import java.util.function.Consumer;
+import java.util.function.Predicate;
 import kestrel.protocol.Action;
 import kestrel.protocol.Allowance;
 import kestrel.protocol.Key;
@@ -56,19 +56,22 @@ class FastPathTest {
     @Test
     void longRunsGiveTheSameBytesWhicheverThreadDecodesAndEncodesThem() {
         for (long seed = 0; seed < 8; seed++) {
-            long alone = new Play(seed, 1).runLong(_ -> {});
+            long alone = new Play(seed, 1).runLong(_ -> false);
             Random timing = new Random(seed);
-            Consumer<BooleanSupplier> fitful = work -> {
+            Predicate<BooleanSupplier> fitful = work -> {
                 for (int left = timing.nextInt(4); left > 0; left--) {
                     tasksRun += work.getAsBoolean() ? 1 : 0;
                 }
+                return timing.nextInt(4) != 0;
             };
             assertThat(new Play(seed, 0).runLong(fitful)).as("seed %d", seed).isEqualTo(alone);
             try (ExecutorService thread = Executors.newSingleThreadExecutor()) {
-                assertThat(new Play(seed, 0)
-                                .runLong(work -> thread.execute(() -> {
-                                    var _ = work.getAsBoolean();
-                                })))
+                assertThat(new Play(seed, 0).runLong(work -> {
+                            thread.execute(() -> {
+                                var _ = work.getAsBoolean();
+                            });
+                            return true;
+                        }))
                         .as("seed %d, on a real thread", seed)
                         .isEqualTo(alone);
             }
@@ -123,8 +126,9 @@ class FastPathTest {
         }
 
         /** Runs span several groups, and mass cancels add removals to them. */
-        long runLong(Consumer<BooleanSupplier> spareThread) {
-            group.spareThread = spareThread;
+        long runLong(Predicate<BooleanSupplier> spareThread) {
+            group.machine().useSpareThread(spareThread);
+            group.follower().useSpareThread(spareThread);
             longestRun = 600;
             return run(25);
         }

@@ -1,5 +1,6 @@
 package kestrel.protocol.funds;
 
+import kestrel.protocol.Bytes;
 import kestrel.protocol.Decoder;
 import kestrel.protocol.Encoder;
 import kestrel.protocol.MalformedException;
@@ -19,6 +20,7 @@ public final class AnswerRun {
     private static final int TOO_OLD = 1;
     private static final int DENIED = 2;
     private static final int JUMP = 0x80;
+    private static final int MAX_ANSWER_BYTES = 1 + 2 * Encoder.MAX_VARINT_BYTES;
 
     public long session;
     public long number;
@@ -41,6 +43,22 @@ public final class AnswerRun {
     public void writeAccepted(long number, long locked, Encoder out) {
         write(ACCEPTED, number, out);
         out.varint(locked);
+    }
+
+    /** The same for the first so many numbers, each with its lock. */
+    public void writeAccepted(long[] numbers, long[] locks, int count, Encoder out) {
+        int at = out.reserve(count * MAX_ANSWER_BYTES);
+        byte[] bytes = out.array();
+        long last = number;
+        for (int i = 0; i < count; i++) {
+            long step = numbers[i] - last;
+            bytes[at++] = (byte) (step == 1 ? ACCEPTED : ACCEPTED | JUMP);
+            at = step == 1 ? at : Bytes.putVarint(bytes, at, Encoder.zigzag(step));
+            at = Bytes.putVarintAtOnce(bytes, at, locks[i]);
+            last += step;
+        }
+        number = last;
+        out.rewind(at);
     }
 
     public void writeDenied(long number, Reason reason, Encoder out) {

@@ -33,7 +33,7 @@ public final class Group {
     /** Runs the funds machine. */
     public final OffloadThread offloadThread;
 
-    /** Decodes and encodes requests for a leader's machine. */
+    /** Decodes and encodes for the machine when that has much to do. */
     public final SpareThread spareThread;
 
     public final int partition;

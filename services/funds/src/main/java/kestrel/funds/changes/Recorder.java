@@ -63,7 +63,7 @@ public final class Recorder {
     public Recorder(FundsState state, LeaderContext context, OrderFinder finder) {
         this.finder = finder;
         this.state = state;
-        slices = new Slices(context);
+        slices = new Slices(context, state.sideTasks);
         body = context.body();
         earlierReceipts = new ReceiptTableRecorder(state.receipts, body);
     }

@@ -1,9 +1,5 @@
 package kestrel.funds.changes;
 
-import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.List;
-import java.util.stream.Stream;
 import kestrel.funds.FundsState;
 import kestrel.funds.Prefetch;
 import kestrel.funds.legacy.EarlierResendNotes.Sending;
@@ -23,17 +19,16 @@ import kestrel.protocol.Request;
 import kestrel.protocol.Rulebook;
 import kestrel.protocol.Side;
 import kestrel.protocol.SliceReader;
-import kestrel.protocol.Transfer;
 import kestrel.protocol.UnknownFormatException;
 import kestrel.protocol.ValueLimit;
 import kestrel.protocol.Venue;
 import kestrel.protocol.payout.PayoutRecord;
 import kestrel.state.Invariant;
-import kestrel.state.Lookahead;
 import kestrel.state.ReplicatedMachine.Batch;
+import kestrel.state.Stages;
 import org.jspecify.annotations.Nullable;
 
-/** Makes the changes that a leader's {@link Recorder} wrote. It reads a group, fetches for it, and then makes them. */
+/** Makes the changes that a leader's {@link Recorder} wrote. It takes them through {@link Stages}: a group is read, fetched for, and then made. */
 public final class Replayer {
     private static final Reason[] REASONS = Reason.values();
     private static final Outcome[] OUTCOMES = Outcome.values();
@@ -42,38 +37,39 @@ public final class Replayer {
     private static final int MAX_DENIED = 1 << 24;
 
     private final FundsState state;
-    private final Prefetch prefetch;
-    private final List<SliceReader> slices = new ArrayList<>();
-    /** By lane, for those that the batch at hand has used. */
-    private @Nullable SliceReader[] startedSlices = {};
+    private final ChangeReader reader = new ChangeReader();
+    private final Stages<ChangeGroup> stages;
+    private final TransferReplayer transfers;
+    private final Acceptances accepted = new Acceptances();
+    private final LadderChange ladderChange = new LadderChange();
+    private final Decoder blob = new Decoder();
+    private final Label label = new Label();
 
     private @Nullable RevocationCheck revocations;
     private long resultStamp;
-
-    // Of the request that is accepted next.
-    private boolean isNextIdentified;
-    private int lastOrigin;
-    private int nextNameCheck;
-
-    private final LadderChange ladderChange = new LadderChange();
-
-    // The group. Each change takes its numbers, and an accepted one its request, from the front of what is left.
-    private final Change[] changes = new Change[Lookahead.GROUP];
-    private final long[] numbers = new long[Lookahead.GROUP * Change.MAX_NUMBERS];
-    private final Request[] requests =
-            Stream.generate(Request::new).limit(Lookahead.GROUP).toArray(Request[]::new);
-    private final int[] prefetched = new int[Lookahead.GROUP];
-    private final Acceptances accepted = new Acceptances();
-    private final Decoder blob = new Decoder();
-    private final Label label = new Label();
     private byte[] body = {};
-    private int changeCount;
+
+    // Of the group that is being made.
+    private long[] numbers = {};
     private int numberAt;
-    private int requestAt;
 
     public Replayer(FundsState state) {
         this.state = state;
-        this.prefetch = new Prefetch(state);
+        transfers = new TransferReplayer(state, reader);
+        stages = new Stages<>(state.sideTasks, () -> new ChangeGroup(new Prefetch(state)), new Stages.Work<>() {
+            @Override
+            public boolean fill(ChangeGroup group) {
+                return reader.fill(group);
+            }
+
+            @Override
+            public void use(ChangeGroup group, boolean isStaged) {
+                if (group.changeCount > 0) {
+                    fetch(group, isStaged);
+                    make(group);
+                }
+            }
+        });
     }
 
     public static Venue readVenue(Decoder in) {
@@ -89,155 +85,72 @@ public final class Replayer {
     }
 
     public void apply(Batch batch) {
-        Arrays.fill(startedSlices, null);
+        reader.start(batch);
         resultStamp = 0;
-        lastOrigin = 0;
         Decoder in = batch.body();
         body = in.array();
         while (in.hasRemaining()) {
-            if (changeCount == changes.length) {
-                flush();
-            }
-            int code = in.u8();
-            if (code >= Change.FIRST_SHARD_CODE) {
-                readAccepted(batch, code - Change.FIRST_SHARD_CODE);
-            } else {
-                read(Change.read(code, in), in, batch);
+            stages.run();
+            Change unread = reader.stoppedAt();
+            if (unread != null) {
+                readAndMake(unread, in);
             }
         }
-        flush();
+        state.sideTasks.finishAll();
     }
 
-    private void read(Change change, Decoder in, Batch batch) {
+    private void readAndMake(Change change, Decoder in) {
         switch (change) {
-            case ACCEPTED -> readAccepted(batch, in.count());
-            case IDENTIFIED, IDENTIFIED_AND_NAMED -> {
-                isNextIdentified = true;
-                lastOrigin = (int) (lastOrigin + in.signed());
-                nextNameCheck = change == Change.IDENTIFIED ? 0 : in.i32();
-            }
-            case CONFIGURED -> {
-                flush();
-                state.configure(readVenue(in));
-            }
+            case CONFIGURED -> state.configure(readVenue(in));
             case CHUNK_STARTED -> {
-                flush();
-                int transfers = state.batches.open(in.text(), in.text());
+                int batch = state.batches.open(in.text(), in.text());
                 String keyId = in.text();
                 if (revocations != null) {
-                    revocations.onChunk(transfers, keyId);
+                    revocations.onChunk(batch, keyId);
                 }
             }
             case OPERATED -> {
-                flush();
-                SliceReader slice = slice(batch, state.listing().transferLane());
+                SliceReader slice = reader.slice(state.listing().transferLane());
                 Invariant.check(slice.next() == LaneRecord.OPERATION, "a batch's slices follow its body");
                 state.operationChanges.operate(slice.operated());
             }
-            case TAPE_APPENDED, RENAMED -> {
-                numbers[numberAt++] = in.varint();
-                int start = in.offset();
-                in.skip(in.count());
-                numbers[numberAt++] = start;
-                numbers[numberAt++] = (long) in.offset() - start;
-                changes[changeCount++] = change;
-            }
-            case LADDER_CHANGED -> {
-                flush();
-                state.quotes.apply(ladderChange.readResult(in));
-            }
-            case PAYOUTS_READ -> {
-                flush();
-                state.movements.readPayouts(PayoutRecord.read(in.blob()));
-            }
-            case REBOOKED -> {
-                flush();
-                state.movements.rebook(in.varint(), nextTransfer(batch).asset);
-            }
-            case TRANSFERRED -> readTransfers(batch, in.count(), in.count());
-            default -> readNumbers(change, in);
+            case LADDER_CHANGED -> state.quotes.apply(ladderChange.readResult(in));
+            case PAYOUTS_READ -> state.movements.readPayouts(PayoutRecord.read(in.blob()));
+            case REBOOKED -> state.movements.rebook(in.varint(), transfers.next().asset);
+            case TRANSFERRED -> transfers.make(in.count(), in.count(), revocations);
+            default -> throw Invariant.broken(change + " is read into a group");
         }
     }
 
-    private void readAccepted(Batch batch, int shard) {
-        Request request = requests[requestAt++];
-        SliceReader slice = slice(batch, shard);
-        while (slice.next(request) != LaneRecord.REQUEST) {
-            Invariant.check(slice.hasNext(), "a batch's slices follow its body");
+    private void fetch(ChangeGroup group, boolean isStaged) {
+        if (isStaged) {
+            group.prefetch.fetchDecoded(group.requests, group.requestCount);
         }
-        if (isNextIdentified) {
-            request.withOrigin(lastOrigin).withNameCheck(nextNameCheck);
-            isNextIdentified = false;
+        for (int i = 0; i < group.namedCount; i++) {
+            int place = group.namedPlaces[i];
+            switch (group.namedChanges[i]) {
+                case ACCEPTED -> group.prefetch.namedAcceptance(group.requests[place]);
+                case RECEIPT_ADDED -> group.prefetch.receipt(group.numbers[place], group.numbers[place + 1]);
+                default -> state.receipts.earlier.expect((int) group.numbers[place]);
+            }
         }
-        changes[changeCount++] = Change.ACCEPTED;
-        prefetched[requestAt - 1] = prefetch.acceptance(request);
+        group.prefetch.fetch();
     }
 
-    private void readTransfers(Batch batch, int transferBatch, int count) {
-        for (int i = 0; i < count; i++) {
-            if (changeCount == changes.length) {
-                flush();
-            }
-            Transfer transfer = nextTransfer(batch);
-            if (transfer.awaitsWitness) {
-                // Its payout has its row's number, which depends on the changes before it.
-                flush();
-            }
-            if (transfer.id != null) {
-                state.movements.noteTransfer(transferBatch, transfer);
-            }
-            changes[changeCount++] = Change.TRANSFERRED;
-            numbers[numberAt++] = transferBatch;
-            numbers[numberAt++] = transfer.account;
-            numbers[numberAt++] = transfer.asset;
-            numbers[numberAt++] = transfer.units;
-            prefetch.transfer(transfer.account, transfer.asset);
-        }
-    }
-
-    private Transfer nextTransfer(Batch batch) {
-        SliceReader slice = slice(batch, state.listing().transferLane());
-        Invariant.check(slice.next() == LaneRecord.TRANSFER, "a batch's slices follow its body");
-        return slice.transfer;
-    }
-
-    private void readNumbers(Change change, Decoder in) {
-        int first = numberAt;
-        for (int i = 0; i < change.numbers; i++) {
-            numbers[numberAt++] = in.varint();
-        }
-        changes[changeCount++] = change;
-        switch (change) {
-            case ENDED, ENDED_RELEASING, RELEASED, REPLACE_ENDED -> prefetch.order((int) numbers[first]);
-            case RECEIPT_ADDED -> prefetch.receipt(numbers[first], numbers[first + 1]);
-            case REQUEST_FINISHED -> state.receipts.earlier.expect((int) numbers[first]);
-            case ORDER_FINISHED -> prefetch.finishedOrder((int) numbers[first]);
-            case FINISHED_AND_ENDED -> {
-                prefetch.order((int) numbers[first]);
-                prefetch.finishedOrder((int) numbers[first]);
-            }
-            case FILLED -> prefetch.filledOrder((int) numbers[first]);
-            case POSTED -> prefetch.balance((int) numbers[first + 1]);
-            default -> {}
-        }
-    }
-
-    private void flush() {
-        prefetch.fetch();
+    private void make(ChangeGroup group) {
+        numbers = group.numbers;
         numberAt = 0;
-        requestAt = 0;
-        for (int i = 0; i < changeCount; i++) {
+        Change[] changes = group.changes;
+        for (int i = 0, count = group.changeCount, requestAt = 0; i < count; i++) {
             if (changes[i] == Change.ACCEPTED) {
-                accept(requestAt++);
+                Request request = group.requests[requestAt];
+                accept(request, group.prefetch.likelySubject(request, group.prefetched[requestAt++]));
             } else {
                 rememberAnswers();
                 make(changes[i]);
             }
         }
         rememberAnswers();
-        changeCount = 0;
-        numberAt = 0;
-        requestAt = 0;
     }
 
     private void make(Change change) {
@@ -283,7 +196,6 @@ public final class Replayer {
             }
             case POSTED -> state.movements.settle(count(), count(), Decoder.unzigzag(number()));
             case LEDGER_APPLIED -> state.lanes.settle(count(), count());
-            case TRANSFERRED -> transfer(count(), number(), count(), number());
             case TRANSFER_FAILED -> state.batches.failRow(count(), reason());
             case ROW_REBOOKED -> state.batches.countRow(count());
             case ROW_PASSED -> state.movements.passRow(count());
@@ -355,15 +267,14 @@ public final class Replayer {
                     LADDER_CHANGED,
                     PAYOUTS_READ,
                     REBOOKED,
+                    TRANSFERRED,
                     IDENTIFIED,
                     IDENTIFIED_AND_NAMED -> throw Invariant.broken(change + " is made apart from the others");
         }
     }
 
-    private void accept(int index) {
-        Request request = requests[index];
-        state.orderChanges.accept(
-                request, state.orderChanges.subjectOf(request, prefetch.likelySubject(request, prefetched[index])));
+    private void accept(Request request, int likelySubject) {
+        state.orderChanges.accept(request, state.orderChanges.subjectOf(request, likelySubject));
         if (request.action != Action.REMOVE) {
             if (!accepted.canTake(request)) {
                 rememberAnswers();
@@ -379,13 +290,6 @@ public final class Replayer {
         if (accepted.count() > 0) {
             state.sessions.remember(accepted);
             accepted.clear();
-        }
-    }
-
-    private void transfer(int batch, long account, int asset, long units) {
-        state.movements.transfer(batch, account, asset, units);
-        if (revocations != null) {
-            revocations.onTransfer(batch, account, units);
         }
     }
 
@@ -432,26 +336,5 @@ public final class Replayer {
             throw new MalformedException("unknown reason or outcome " + code);
         }
         return values[code];
-    }
-
-    /** Passes over listings, which are for the lanes alone. */
-    private SliceReader slice(Batch batch, int lane) {
-        SliceReader started = lane < startedSlices.length ? startedSlices[lane] : null;
-        SliceReader slice = started != null ? started : startSlice(batch, lane);
-        while (slice.isAtPair()) {
-            slice.next();
-        }
-        return slice;
-    }
-
-    private SliceReader startSlice(Batch batch, int lane) {
-        Decoder bytes = batch.slice(lane);
-        while (slices.size() <= lane) {
-            slices.add(new SliceReader());
-            startedSlices = Arrays.copyOf(startedSlices, slices.size());
-        }
-        SliceReader slice = slices.get(lane).wrap(bytes);
-        startedSlices[lane] = slice;
-        return slice;
     }
 }

@@ -13,8 +13,7 @@ import org.jspecify.annotations.Nullable;
  * Anything else waits until all of those have been written, so each slice has its records in the order in which they were decided.
  */
 public final class Slices {
-    public final SideTasks tasks;
-
+    private final SideTasks tasks;
     private final LeaderContext context;
     private SliceWriter[] writers = {};
     private @Nullable Deferred deferred;
@@ -53,9 +52,9 @@ public final class Slices {
         }
     }
 
-    public Slices(LeaderContext context) {
+    Slices(LeaderContext context, SideTasks tasks) {
         this.context = context;
-        tasks = new SideTasks(context::offerToSpareThread);
+        this.tasks = tasks;
     }
 
     /** Has requests go to this list, which is empty, or with null straight to their slices. A task must write the list before. */

@@ -97,11 +97,13 @@ public final class FastPath {
                 return false;
             }
         }
-        boolean isWithinRate = from.throttle.admits(request);
-        if (isWithinRate) {
-            admission.forward(from, request, subject, target);
+        long reach = subject == NONE ? 0 : sweeps.reach(request);
+        if (!sweeps.hasRoom(from.throttle.keyTag, request, reach) || !from.throttle.admits(request)) {
+            return false;
         }
-        return isWithinRate;
+        admission.forward(from, request, subject, target);
+        sweeps.onSent(from.throttle.keyTag, request, reach);
+        return true;
     }
 
     private boolean hasPlainEffect(Request request) {
@@ -122,14 +124,11 @@ public final class FastPath {
     }
 
     private boolean allowsOrder(Attachment from, Request order, int balance) {
-        return !admission.hasTooManyOrders(from, order)
-                && order.locked <= state.balances.available(balance)
-                && sweeps.reach(order) == 0;
+        return !admission.hasTooManyOrders(from, order) && order.locked <= state.balances.available(balance);
     }
 
     private boolean allowsReplace(Request replace, Pair pair, int target) {
         return (replace.isPlain() || (!isMisnamed(replace, target) && admission.misfit(replace, target) == null))
-                && admission.fundAmendment(replace, pair, target)
-                && (target == NONE || sweeps.reach(replace) == 0);
+                && admission.fundAmendment(replace, pair, target);
     }
 }

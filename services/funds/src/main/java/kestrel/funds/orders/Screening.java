@@ -29,11 +29,11 @@ public final class Screening {
             return false;
         }
         Pair pair = state.pair(request.pair);
-        if (pair.state().hasEnded() || request.market || request.isOco()) {
+        if (pair.state().hasEnded() || request.isOco()) {
             return false;
         }
         if (request.action == Action.CANCEL) {
-            return request.target > 0 && request.side == Side.BUY && request.tif == TimeInForce.GTC;
+            return request.target > 0 && request.side == Side.BUY && request.tif == TimeInForce.GTC && !request.market;
         }
         if (!request.isPriced()
                 || TermsCheck.faultInTerms(request, pair) != null
@@ -43,7 +43,8 @@ public final class Screening {
         if (request.action == Action.REPLACE) {
             return request.target > 0;
         }
-        request.locked = request.lockOn(pair);
-        return request.tif != TimeInForce.FOK;
+        // A market buy with no limit on its spending takes all that is available.
+        request.locked = request.market && request.side == Side.BUY ? request.maxSpend : request.lockOn(pair);
+        return request.locked > 0 && request.tif != TimeInForce.FOK && !request.isByAmount();
     }
 }

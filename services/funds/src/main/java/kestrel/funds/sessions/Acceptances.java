@@ -1,6 +1,8 @@
 package kestrel.funds.sessions;
 
+import kestrel.protocol.Encoder;
 import kestrel.protocol.Request;
+import kestrel.protocol.funds.AnswerRun;
 import kestrel.state.Lookahead;
 
 /**
@@ -8,8 +10,9 @@ import kestrel.state.Lookahead;
  * before anything else is done with any session.
  */
 public final class Acceptances {
-    private final long[] numbers = new long[Lookahead.GROUP];
-    private final long[] locks = new long[Lookahead.GROUP];
+    final long[] numbers = new long[Lookahead.GROUP];
+    final long[] locks = new long[Lookahead.GROUP];
+
     private int session;
     private int count;
 
@@ -30,12 +33,8 @@ public final class Acceptances {
         return count;
     }
 
-    public long number(int index) {
-        return numbers[index];
-    }
-
-    public long locked(int index) {
-        return locks[index];
+    public void writeTo(AnswerRun run, Encoder message) {
+        run.writeAccepted(numbers, locks, count, message);
     }
 
     public void clear() {

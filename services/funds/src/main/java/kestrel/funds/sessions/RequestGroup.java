@@ -29,34 +29,17 @@ final class RequestGroup {
     /** Whether any is marked once. What those need is gathered in tables' own lists, which only the machine's thread may use. */
     boolean hasNamed;
 
-    /** Whether no queued request follows it. */
-    boolean isLast;
-
-    /** Of the task that fills it. */
-    long ticket;
-
-    /** Keeps the compiler from dropping the loads. */
-    long fetched;
-
     RequestGroup(Prefetch prefetch, Slices.Deferred accepted) {
         this.prefetch = prefetch;
         this.accepted = accepted;
     }
 
-    void gather() {
-        for (int i = 0; i < requestCount; i++) {
-            prefetched[i] = prefetch.decision(requests[i]);
+    void fetch() {
+        for (int i = 0; hasNamed && i < requestCount; i++) {
+            if (requests[i].once()) {
+                prefetch.namedDecision(requests[i]);
+            }
         }
-    }
-
-    /** For requests that another core may have decoded. This loop is short, so its cache misses overlap. */
-    void fetchRequests() {
-        long loaded = 0;
-        for (int i = 0; i < requestCount; i++) {
-            Request request = requests[i];
-            loaded += request.account + request.locked + request.tif.ordinal();
-            request.session = 0;
-        }
-        fetched = loaded;
+        prefetch.fetch();
     }
 }

@@ -182,10 +182,7 @@ public final class SessionRequests {
     }
 
     private void decide(RequestGroup group) {
-        if (group.hasNamed) {
-            group.gather();
-        }
-        group.prefetch.fetch();
+        group.fetch();
         canUseFastPath = fastPath.canUseFastPath(group.requestCount);
         for (int part = 0; part < group.partCount; part++) {
             decide(group.runs[part], group, part == 0 ? 0 : group.ends[part - 1], group.ends[part]);
@@ -197,7 +194,9 @@ public final class SessionRequests {
         int slot = sessions.find(keyTag, run.session);
         Attachment from = attachment(slot, run.origin, run.sender.connection, run.epoch);
         if (run.isEarly) {
-            decideEarly(from, run, group, first, end);
+            if (from != null && from.hold == null) {
+                decideEarly(from, run, group, first, end);
+            }
             return;
         }
         if (from == null) {
@@ -216,21 +215,11 @@ public final class SessionRequests {
             return;
         }
         admission.count(from, end - first);
-        // Numbers rise within a run. Behind a backlog they are below the highest, which cancels have raised by going
-        // ahead.
         long highest = sessions.highest(slot);
         boolean isFenced = fences.firings(slot) != 0;
         for (int i = first; i < end; i++) {
-            Request request = group.requests[i];
-            if (from.wasTakenEarly(request.number)) {
-                continue;
-            }
-            group.accepted.lasting = request;
-            boolean isNew = request.number > highest || sessions.isUnanswered(slot, request.number);
-            if (!canUseFastPath || !isNew || isFenced || !takesFastPath(from, group, i)) {
-                admission.answerForwarded(from);
-                onRequest(from, run.sender, request);
-                canUseFastPath = canUseFastPath && fastPath.canUseFastPath(group.requestCount - i);
+            if (!from.wasTakenEarly(group.requests[i].number)) {
+                decide(from, run.sender, group, i, highest, isFenced);
             }
         }
         admission.answerForwarded(from);
@@ -238,16 +227,27 @@ public final class SessionRequests {
     }
 
     /** Those that their session does not allow to go ahead are left for their turn. */
-    private void decideEarly(@Nullable Attachment from, Run run, RequestGroup group, int first, int end) {
+    private void decideEarly(Attachment from, Run run, RequestGroup group, int first, int end) {
+        long highest = sessions.highest(from.slot());
+        boolean isFenced = fences.firings(from.slot()) != 0;
         // A number that is further on would make funds forget answers that are still to be given.
-        for (int i = first;
-                from != null
-                        && from.hold == null
-                        && i < end
-                        && group.requests[i].number - run.answeredUpTo <= RequestRun.WINDOW;
-                i++) {
+        for (int i = first; i < end && group.requests[i].number - run.answeredUpTo <= RequestRun.WINDOW; i++) {
             from.noteTakenEarly(group.requests[i].number);
-            onRequest(from, run.sender, group.requests[i]);
+            decide(from, run.sender, group, i, highest, isFenced);
+        }
+        admission.answerForwarded(from);
+    }
+
+    /** Numbers rise within a run. Behind a backlog they are below the session's {@code highest}, which cancels have raised by going ahead. */
+    private void decide(
+            Attachment from, Envelope sender, RequestGroup group, int index, long highest, boolean isFenced) {
+        Request request = group.requests[index];
+        group.accepted.lasting = request;
+        boolean isNew = request.number > highest || sessions.isUnanswered(from.slot(), request.number);
+        if (!canUseFastPath || !isNew || isFenced || !takesFastPath(from, group, index)) {
+            admission.answerForwarded(from);
+            onRequest(from, sender, request);
+            canUseFastPath = canUseFastPath && fastPath.canUseFastPath(group.requestCount - index);
         }
     }
 

@@ -49,12 +49,18 @@ public final class Sessions {
     private long latestIndex = NO_INDEX;
     private int latestBlock;
 
+    /** Only a guess at the block that is looked up next. */
+    private int lastFound;
+
     public Sessions(Memory memory) {
         sessions = memory.newTable(LAST_BLOCK + 1);
         blocks = memory.newTable(BLOCK_ANSWERS);
         evictions = new Evictions(memory);
         held = new HeldBlocks(memory);
-        memory.afterUndo(() -> latestIndex = NO_INDEX);
+        memory.afterUndo(() -> {
+            latestIndex = NO_INDEX;
+            lastFound = NONE;
+        });
     }
 
     /** Call it after a load. */
@@ -186,11 +192,11 @@ public final class Sessions {
     /** As {@link #remember(int, long, long)} for each, but with one write to each row. There is at least one. */
     public void remember(Acceptances all) {
         int slot = all.slot();
-        long last = all.number(all.count() - 1);
+        long last = all.numbers[all.count() - 1];
         if (last - RequestRun.WINDOW > sessions.get(slot, FLOOR)) {
             // The window slides, and frees blocks between those that are opened.
             for (int i = 0; i < all.count(); i++) {
-                remember(slot, all.number(i), accepted(all.locked(i)));
+                remember(slot, all.numbers[i], accepted(all.locks[i]));
             }
             return;
         }
@@ -223,20 +229,21 @@ public final class Sessions {
     }
 
     private int findBlock(int slot, long index) {
-        return slot == latestSlot && index == latestIndex ? latestBlock : blocks.find(slot, index);
+        lastFound = blocks.find(slot, index, lastFound);
+        return lastFound;
     }
 
     /** Returns the index of the first that belongs to a later block. */
     private int rememberInBlock(int slot, Acceptances all, int first) {
-        long number = all.number(first);
+        long number = all.numbers[first];
         if (slot != latestSlot || number >> BLOCK_SHIFT != latestIndex) {
             moveTo(slot, number);
         }
-        long last = Math.min(number | (BLOCK_ANSWERS - 1), all.number(all.count() - 1));
+        long last = Math.min(number | (BLOCK_ANSWERS - 1), all.numbers[all.count() - 1]);
         long row = blocks.editFields(latestBlock, placeOf(number), placeOf(last));
         int next = first;
-        for (; next < all.count() && all.number(next) <= last; next++) {
-            RecordTable.setField(row, placeOf(all.number(next)), accepted(all.locked(next)));
+        for (; next < all.count() && all.numbers[next] <= last; next++) {
+            RecordTable.setField(row, placeOf(all.numbers[next]), accepted(all.locks[next]));
         }
         return next;
     }

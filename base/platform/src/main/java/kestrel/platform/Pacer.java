@@ -78,7 +78,8 @@ public final class Pacer {
 
     /** The present gap of a busy link. */
     public long gapNanos(long leastGapNanos) {
-        return (long) (leastGapNanos * stretch);
+        boolean isClient = slowestPaceLinks >= FULL_PACE_LINKS;
+        return (long) (leastGapNanos * (isClient && Trial.is("client") ? Math.max(2.5, stretch) : stretch));
     }
 
     private double affordedLinks(long sinceReviewNanos) {
@@ -88,6 +89,9 @@ public final class Pacer {
         long worked = workedNanos.getAsLong();
         threadLoad += REVIEW_WEIGHT * (Math.min(1, (double) (worked - workedAtReview) / sinceReviewNanos) - threadLoad);
         workedAtReview = worked;
+        if (Trial.is("light") || Trial.is("fast") || Trial.is("slow")) {
+            return Trial.is("light") ? LIGHT_PACE_LINKS : Trial.is("fast") ? 3.6 : 1.4;
+        }
         double strain = Math.clamp((threadLoad - LIGHT_LOAD) / (HEAVY_LOAD - LIGHT_LOAD), 0, 1);
         return LIGHT_PACE_LINKS + strain * (slowestPaceLinks - LIGHT_PACE_LINKS);
     }

@@ -93,7 +93,12 @@ public final class Leader {
     public long cadenceNanos() {
         long first = feeds[feeds[0].isConnected() ? 0 : 1].paceNanos();
         long second = feeds[feeds[1].isConnected() ? 1 : 0].paceNanos();
-        return PACES_PER_APPEND * Math.min(first, second);
+        return first == 0
+                ? 0
+                : (kestrel.platform.Trial.is("nocadence")
+                                ? 0
+                                : kestrel.platform.Trial.is("cadence2") ? 2 : PACES_PER_APPEND)
+                        * Math.min(first, second);
     }
 
     boolean hasNoEntry() {

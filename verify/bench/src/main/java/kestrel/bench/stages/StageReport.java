@@ -35,6 +35,19 @@ final class StageReport {
                 "stages_by_process_us", byStage(requests, groupingBy(Leg::process, TreeMap::new, percentiles())));
     }
 
+    /** The p50, p90 and p99, and each stage's mean around the p50 and among the slowest 2%. */
+    String brief() {
+        if (requests.isEmpty()) {
+            return "none";
+        }
+        return java.util.stream.DoubleStream.of(0.5, 0.9, 0.99)
+                        .mapToObj(at -> requests.get((int) (requests.size() * at)).stream()
+                                .mapToLong(Leg::micros)
+                                .sum())
+                        .toList()
+                + "" + means(0.4, 0.6).values() + means(0.98, 0.998).values();
+    }
+
     private Map<String, Long> means(double from, double to) {
         List<List<Leg>> band = requests.subList((int) (requests.size() * from), (int) (requests.size() * to));
         return byStage(band, collectingAndThen(averagingLong(Leg::micros), Math::round));

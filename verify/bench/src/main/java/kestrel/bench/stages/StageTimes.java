@@ -60,6 +60,17 @@ public final class StageTimes implements Agent, AutoCloseable {
             return fetch(Question.STOP);
         }));
         thread.await(thread.call(() -> {
+            for (String name : kestrel.platform.Trial.NAMES) {
+                figures.accept(
+                        "trial_" + name,
+                        new StageReport(journeys.stream()
+                                        .filter(one -> kestrel.platform.Trial.isSettled(one.stampMicros() / 1000)
+                                                && kestrel.platform.Trial.at(one.stampMicros() / 1000)
+                                                        .equals(name))
+                                        .flatMap(passages::follow)
+                                        .toList())
+                                .brief());
+            }
             new StageReport(journeys.stream().flatMap(passages::follow).toList()).addTo(figures);
             return CompletableFuture.completedFuture(true);
         }));

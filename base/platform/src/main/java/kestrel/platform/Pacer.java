@@ -76,6 +76,10 @@ public final class Pacer {
         return Math.clamp(dueNanos, nowNanos - gapNanos, nowNanos) + gapNanos;
     }
 
+    public boolean isOfProcess() {
+        return slowestPaceLinks < FULL_PACE_LINKS;
+    }
+
     /** The present gap of a busy link. */
     public long gapNanos(long leastGapNanos) {
         boolean isClient = slowestPaceLinks >= FULL_PACE_LINKS;

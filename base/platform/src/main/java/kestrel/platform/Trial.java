@@ -5,7 +5,7 @@ import java.util.List;
 /** Draws a variant for each slot of the wall clock, so that all processes agree. */
 public final class Trial {
     public static final List<String> NAMES = List.of(System.getenv()
-            .getOrDefault("KESTREL_TRIAL", "main,nocadence,cadence2,light,slow,client")
+            .getOrDefault("KESTREL_TRIAL", "main,spin,spinall,client")
             .split(",", -1));
     public static final long SLOT_MILLIS = Long.parseLong(System.getenv().getOrDefault("KESTREL_TRIAL_MS", "700"));
 

@@ -450,7 +450,9 @@ public final class EventLoop implements Platform, AutoCloseable {
     private void waitForEvents(long waitNanos) {
         if (waitNanos == 0 || options.spin()) {
             netty.runNow();
-        } else if (polls()) {
+        } else if (polls()
+                || (isAwaited && network.pacer().isOfProcess() && kestrel.platform.Trial.is("spin"))
+                || (isAwaited && kestrel.platform.Trial.is("spinall"))) {
             linger(waitNanos);
         } else if (options.transport() == Transport.EPOLL) {
             netty.run(waitNanos);

@@ -84,8 +84,7 @@ final class SocketNetwork implements Network {
     private final int maxHandshakes;
     private final List<SocketConnection> unflushed = new ArrayList<>();
     private final Map<Tls, Network> secured = new HashMap<>();
-    private final Pacer pacer =
-            new Pacer(() -> ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime());
+    private final Pacer pacer = new Pacer(this::workedNanos);
     private final Resolver resolver;
     /** Other loops read it. */
     private final Map<Address, Supplier<Connection.Listener>> crowdListeners = new ConcurrentHashMap<>();
@@ -222,6 +221,10 @@ final class SocketNetwork implements Network {
 
     void flushLater(SocketConnection connection) {
         unflushed.add(connection);
+    }
+
+    private long workedNanos() {
+        return loop.poller().workedNanos(ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime());
     }
 
     Pacer pacer() {

@@ -221,6 +221,39 @@ final class Reports implements Agent {
 
     /** Shards with a backlog take turns, and the others pass them. */
     private long stepShards(long nowNanos) {
+        return System.nanoTime() / 1_000_000_000 % 2 == 0 ? stepInTurn(nowNanos) : stepShortestFirst(nowNanos);
+    }
+
+    private final long[] backlogs = new long[4096];
+
+    private long stepShortestFirst(long nowNanos) {
+        long due = IDLE;
+        int count = 0;
+        for (int shard = 0; shard < shards.length; shard++) {
+            long waiting = shards[shard].liveStream().waitingBytes();
+            if (waiting <= BACKLOG_BYTES) {
+                due = Math.min(due, shards[shard].step(nowNanos));
+            } else {
+                backlogs[count++] = waiting << 16 | shard;
+            }
+        }
+        java.util.Arrays.sort(backlogs, 0, count);
+        long sinceNanos = Math.min(nowNanos, behindSinceNanos);
+        long allowance = TURN_BYTES * (1 + (nowNanos - sinceNanos) / PATIENCE_NANOS);
+        behindSinceNanos = Long.MAX_VALUE;
+        for (int i = 0; i < count; i++) {
+            if (allowance <= 0) {
+                behindSinceNanos = sinceNanos;
+                return nowNanos;
+            }
+            ShardFeeds shard = shards[(int) backlogs[i] & 0xFFFF];
+            due = Math.min(due, shard.step(nowNanos));
+            allowance -= (backlogs[i] >> 16) - shard.liveStream().waitingBytes();
+        }
+        return due;
+    }
+
+    private long stepInTurn(long nowNanos) {
         long due = IDLE;
         long sinceNanos = Math.min(nowNanos, behindSinceNanos);
         long allowance = TURN_BYTES * (1 + (nowNanos - sinceNanos) / PATIENCE_NANOS);

@@ -178,7 +178,7 @@ final class ShardFeeds {
                 return false;
             }
             spent += entry.remaining() + 1;
-            List<Subscription> served = router.route(feed, entry);
+            int n0 = entry.remaining(); long t0 = kestrel.protocol.Span.start(n0, 2048); List<Subscription> served = router.route(feed, entry); kestrel.protocol.Span.end('G', t0, n0);
             feed.admitJoiners();
             if (feed != live && (setAsideCongested(feed, served) || hasCaughtUp(feed))) {
                 return false;

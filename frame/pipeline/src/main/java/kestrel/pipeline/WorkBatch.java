@@ -69,7 +69,7 @@ public final class WorkBatch implements Merge.Sink {
                 break;
             }
             appliedStamp = stamp;
-            applyEntry(reader.count(), stamp, reader.blob(entry));
+            long t0 = System.nanoTime(); applyEntry(reader.count(), stamp, reader.blob(entry)); if (results.size() > 2048) kestrel.protocol.Span.end('S', t0, results.size());
             appliedBytes = reader.offset();
             long work = Math.max(results.size(), machine.lastCost() * BYTES_PER_ORDER_SEEN);
             lastWork += work;

@@ -173,7 +173,7 @@ final class Feedback {
             if (source == ledger) {
                 reducer.ledger(stream.stamp(), entry);
             } else if (entry.hasRemaining()) {
-                reducer.results(source, stream.stamp(), entry);
+                int n0 = entry.remaining(); long t0 = kestrel.protocol.Span.start(n0, 2048); reducer.results(source, stream.stamp(), entry); kestrel.protocol.Span.end('F', t0, n0);
             }
             watermarks[source] = stream.stamp();
             stream.advance();

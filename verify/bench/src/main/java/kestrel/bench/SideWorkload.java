@@ -71,10 +71,15 @@ final class SideWorkload implements AutoCloseable {
     void time(String figure, Runnable work) {
         var others = run.load().followPairs(id -> pairs.get(id).shard() != pair.shard());
         var neighbours = run.load().followPairs(id -> pairs.get(id).shard() == pair.shard());
+        System.err.println("MARK ready");
+        if (System.getenv("PROF") != null) run.pass(Duration.ofSeconds(4));
+        run.pass(Duration.ofMillis(200));
+        System.err.println("MARK start");
         long startNanos = System.nanoTime();
         work.run();
         await("reports", guest.call(Client::sync));
         run.figure(figure, millis(System.nanoTime() - startNanos));
+        System.err.println("MARK end");
         run.pass(AFTERMATH);
         run.figure("other_shards_wait_ms", millis(others.get().longestWaitNanos()));
         run.figure("same_shard_wait_ms", millis(neighbours.get().longestWaitNanos()));

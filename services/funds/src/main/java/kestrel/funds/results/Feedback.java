@@ -63,7 +63,7 @@ public final class Feedback {
     }
 
     public void take(Decoder effects) {
-        effect.wrap(effects.array());
+        int n0 = effects.remaining(); long t0 = kestrel.protocol.Span.start(n0, 16384); take0(effects); kestrel.protocol.Span.end('D', t0, n0); } private void take0(Decoder effects) { effect.wrap(effects.array());
         int end = effects.offset() + effects.remaining();
         for (int first = effects.offset(); first < end; ) {
             int count = 0;

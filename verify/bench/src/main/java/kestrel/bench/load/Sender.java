@@ -350,6 +350,7 @@ final class Sender implements Agent, ReportListener {
             case RESTING, WAITING, FILL, DONE -> {
                 if (report.firstResult) {
                     results++;
+ if (Flight.is(flight, Flight.MEASURED) && nowNanos - Flight.intendedNanos(flight) > 10_000_000) kestrel.protocol.Span.end('R', Flight.intendedNanos(flight), report.shard);
                     meter.result(flight, report.pair, nowNanos);
                     for (int i = 0; i < hardships.size() && Flight.is(flight, Flight.MEASURED); i++) {
                         hardships.get(i).result(report.account, report.pair, nowNanos - Flight.intendedNanos(flight));

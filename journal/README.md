@@ -57,6 +57,7 @@ Why Kestrel is as it is: each problem, the options tried, and the wrong guesses.
 | [Quotes](quotes.md) | How can a ladder of 20 levels cost little more than one order, and be pulled in the middle of a sweep? |
 | [One cancels the other](one-cancels-the-other.md) | How can one order be on the book and among the stops, and every reader know both? |
 | [Trailing stops](trailing-stops.md) | How can one trade move 100,000 stop prices in a logarithm? |
+| [Icebergs](icebergs.md) | How does each next part get a public id, and what do feeds and a `fok` see? |
 | [Judging stops](judging-stops.md) | Do stops follow their written rules, and how does the checker place a fill that nobody asked for? |
 | [Judging auctions](judging-auctions.md) | How does the checker re-run an uncross and a trip, when no client asked for them and each piece has its own time? |
 | [An order's totals](order-totals.md) | Who knows what an order has filled, once its id is used again? |

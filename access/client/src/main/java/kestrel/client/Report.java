@@ -40,7 +40,7 @@ public final class Report {
     /** In lots: asked for in an answer, open in {@code RESTING}, traded in {@code FILL}. A mass cancel's {@code DONE} counts orders. */
     public long quantity;
 
-    /** For {@code RESTING}: the order's name in market data, until it loses its place. */
+    /** For {@code RESTING}: the order's name in market data, until it loses its place. For a {@code FILL} after which an iceberg shows its next part: that part's. */
     public long publicId;
 
     public long tradeSeq;

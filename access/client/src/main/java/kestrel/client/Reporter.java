@@ -145,7 +145,10 @@ final class Reporter {
                 case CAUSE, LATER -> {}
                 case PHASE -> phases.accept(events.phase());
                 case TAKER_FILL -> fill(ofRequester(Event.FILL, events.request.order()), false);
-                case MAKER_FILL -> fill(ofMaker(Event.FILL), events.madeTrade);
+                case MAKER_FILL -> {
+                    ofMaker(Event.FILL).publicId = events.publicId;
+                    fill(report, events.madeTrade);
+                }
                 case RESTING -> resting();
                 case CASCADE -> listener.onCascade(events.cascade());
                 case LADDER -> onLadder(events.ladder);

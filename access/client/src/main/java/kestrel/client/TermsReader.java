@@ -27,6 +27,7 @@ public final class TermsReader {
         TRAIL(Reason.BAD_PRICE, Reason.OFF_TICK),
         TRAIL_BPS(Reason.BAD_PRICE, Reason.BAD_PRICE),
         QUANTITY(Reason.BAD_QUANTITY, Reason.OFF_LOT),
+        DISPLAY_QUANTITY(Reason.BAD_QUANTITY, Reason.OFF_LOT),
         MAX_SPEND(Reason.BAD_AMOUNT, Reason.BAD_AMOUNT),
         /** Of a protect, in place of its quantity. */
         VALUE(Reason.BAD_QUANTITY, Reason.BAD_QUANTITY);
@@ -99,6 +100,11 @@ public final class TermsReader {
                 && !stated.has(Part.QUANTITY);
         request.quantity =
                 byAmount ? 0 : count(stated, Part.QUANTITY, pair == null ? null : markets.lotSize(pair.id()));
+        if (stated.has(Part.DISPLAY_QUANTITY)) {
+            request.with(
+                    OrderField.DISPLAY_LOTS,
+                    count(stated, Part.DISPLAY_QUANTITY, pair == null ? null : markets.lotSize(pair.id())));
+        }
         if (stated.has(Part.MAX_SPEND)) {
             long units = count(stated, Part.MAX_SPEND, pair == null ? null : markets.unitSize(pair.quote()));
             request.with(OrderField.OCO_MAX_SPEND, request.isOco() ? units : 0).maxSpend = request.isOco() ? 0 : units;
@@ -181,7 +187,9 @@ public final class TermsReader {
             return Words.of(Objects.requireNonNull(faultyPart)) + " must be a positive multiple of "
                     + faultyStep.size().toPlainString();
         }
-        if (request.trails() && reason == Reason.BAD_PRICE) {
+        if (request.displayLots() != 0 && (reason == Reason.BAD_QUANTITY || reason == Reason.BAD_TIF)) {
+            return "only a gtc or post_only limit order has a display_quantity, of at least a thousandth of its quantity";
+        } else if (request.trails() && reason == Reason.BAD_PRICE) {
             return "only a stop_market trails, with no price or stop_price, and either a trail or a trail_bps below 10000";
         } else if (request.isOco()) {
             return switch (reason) {

@@ -116,16 +116,17 @@ function accountTables(account, balances, orders) {
     frozen,
     balances.length > 0 && table(['Asset', 'Available', 'Locked', 'Unsettled'], balances.map(balance =>
       row({}, balance.asset, amount(balance.available), amount(balance.locked), amount(balance.unsettled)))),
-    orders.length > 0 && table(['Order', 'Pair', 'Side', 'Price', 'Stop', 'Open', 'Label'], orders.slice(0, MOST_ORDERS).map(order =>
-      row({}, order.client_order_id, order.pair, toned(order.side, order.side), order.price ? amount(order.price) : 'market', stopOf(order), amount(order.quantity), html('span', {class: 'label'}, order.label)))),
+    orders.length > 0 && table(['Order', 'Pair', 'Side', 'Price', 'Conditions', 'Open', 'Label'], orders.slice(0, MOST_ORDERS).map(order =>
+      row({}, order.client_order_id, order.pair, toned(order.side, order.side), order.price ? amount(order.price) : 'market', conditionsOf(order), amount(order.quantity), html('span', {class: 'label'}, order.label)))),
   ];
 }
 
-function stopOf(order) {
+function conditionsOf(order) {
+  if (order.display_quantity) return `shows ${order.display_quantity}`;
   if (order.trail || order.trail_bps) return `trails by ${order.trail ?? order.trail_bps + ' bps'}`;
   if (!order.stop_price) return '';
   const then = order.type === 'oco' ? `, then ${order.stop_limit_price ?? 'market'}` : '';
-  return order.stop_price + then;
+  return `stop at ${order.stop_price}${then}`;
 }
 
 /** When it asks `again`, the last answer stays until the next has come. */

@@ -109,7 +109,7 @@ final class Execution {
 
     /** For a new order or a replace. */
     long locked;
-    /** For a replace that has kept its order's place. Any other order that comes to rest has the id that its {@link #pairSeq} gives. */
+    /** For an order that comes to rest, or shows its next part, under another id than its {@link #pairSeq} gives. */
     long keptPublicId;
 
     /** Whether the venue gave public ids when the report was made. If not, it had no SecondaryOrderID, and so a resend has none. */
@@ -159,7 +159,10 @@ final class Execution {
         pairSeq = event.pairSeq;
         timeMicros = event.timeMicros;
         Detail detail = type == ExecTypeValues.Expired || type == ExecTypeValues.Canceled ? event.detail : null;
-        flags = (event.inUncross ? IN_UNCROSS : 0) | (detail == null ? 0 : (detail.ordinal() + 1) << DETAIL_SHIFT);
+        boolean showsNextPart = type == ExecTypeValues.Trade && keptPublicId != 0;
+        flags = (showsNextPart ? WORKING : 0)
+                | (event.inUncross ? IN_UNCROSS : 0)
+                | (detail == null ? 0 : (detail.ordinal() + 1) << DETAIL_SHIFT);
     }
 
     void setTrade(Report fill) {
@@ -169,6 +172,7 @@ final class Execution {
         fee = fill.fee;
         rebate = fill.rebate;
         maker = fill.maker;
+        keptPublicId = fill.publicId;
     }
 
     /** Whether it tells of a change to its order. */
@@ -401,6 +405,9 @@ final class Execution {
         } else if (order.conditions().trailBps() != 0) {
             wire.put(FIX44Tags.PegOffsetValue, order.conditions().trailBps()).put(FIX44Tags.PegOffsetType, '1');
         }
+        if (order.conditions().displayLots() != 0) {
+            wire.put(FIX44Tags.MaxFloor, order.conditions().displayLots(), lot);
+        }
         boolean ended = status == OrdStatusValues.Canceled
                 || status == OrdStatusValues.Expired
                 || status == OrdStatusValues.Calculated;
@@ -489,7 +496,8 @@ final class Execution {
         text.number(pair).put('.').number(pairSeq).put('.');
         return switch (type) {
             case ExecTypeValues.New, ExecTypeValues.Replaced -> text.put('A');
-            case ExecTypeValues.Restated -> level || isFinal(status) ? name(text.put('R')) : text.put('A');
+            case ExecTypeValues.Restated ->
+                level || isFinal(status) || keptPublicId != 0 ? name(text.put('R')) : text.put('A');
             case ExecTypeValues.Trade, ExecTypeValues.TradeCancel ->
                 text.put(maker ? 'M' : 'T').number(tradeSeq);
             default -> text.put('D').bytes(ownName.array(), ownName.size());

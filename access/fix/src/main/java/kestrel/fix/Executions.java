@@ -212,7 +212,8 @@ final class Executions {
         String before = !renames ? "" : state.label().isEmpty() ? Long.toString(id) : state.label();
         OrderState named = labelled(state, label);
         boolean cancelled = event.outcome == Outcome.CANCELLED;
-        if (cause != null && amends && !cancelled && !announced) {
+        boolean announces = cause != null && amends && !cancelled && !announced;
+        if (cause != null && announces) {
             announceReplace(event, cause, side, named, before);
         }
         long position = NO_REPORT;
@@ -231,6 +232,13 @@ final class Executions {
                     Words.of(event.event);
             position = send(event);
         } else if (lastReport != NO_REPORT && event.event == Event.RESTING) {
+            if (!announces && event.publicId != 0 && event.publicId != PublicIds.ofOrder(event.pairSeq)) {
+                // The report that has been stored has no room for an id of its own.
+                execution.start(ExecTypeValues.Restated, account, id, event.pair, side, named).reason =
+                        Words.of(event.event);
+                execution.keptPublicId = event.publicId;
+                lastReport = send(event);
+            }
             store.markWorking(lastReport);
         }
         boolean changed =

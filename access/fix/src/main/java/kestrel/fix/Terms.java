@@ -43,6 +43,7 @@ final class Terms {
             return switch (part) {
                 case PRICE -> FIX44Tags.Price;
                 case STOP_PRICE -> FIX44Tags.StopPx;
+                case DISPLAY_QUANTITY -> FIX44Tags.MaxFloor;
                 case TRAIL, TRAIL_BPS -> FIX44Tags.PegOffsetValue;
                 case STOP_LIMIT_PRICE -> Kestrel.STOP_LIMIT_PRICE;
                 case QUANTITY -> FIX44Tags.OrderQty;

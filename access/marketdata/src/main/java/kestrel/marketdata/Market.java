@@ -113,8 +113,8 @@ final class Market {
         return first;
     }
 
-    void change(Side side, long price, long lots, int orders) {
-        levels.add(pair, side, price, lots, orders);
+    void change(Side side, long price, long shownLots, long hiddenLots, int orders) {
+        levels.add(pair, side, price, shownLots, hiddenLots, orders);
         if (!feeds.isEmpty()) {
             (side == Side.BUY ? touchedBids : touchedAsks).add(price);
         }

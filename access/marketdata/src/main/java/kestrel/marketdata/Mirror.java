@@ -12,6 +12,7 @@ import kestrel.protocol.Decoder;
 import kestrel.protocol.LadderChange;
 import kestrel.protocol.LaneRecord;
 import kestrel.protocol.LevelList;
+import kestrel.protocol.OrderState;
 import kestrel.protocol.Request;
 import kestrel.protocol.ResultReader;
 import kestrel.protocol.Side;
@@ -36,8 +37,12 @@ final class Mirror {
     /** The price, negated for a bid. */
     private static final int RANK = 1;
 
-    private static final int OPEN = 2;
+    private static final int SHOWN = 2;
     private static final int PUBLIC_ID = 3;
+
+    // Of an iceberg.
+    private static final int HIDDEN = 0;
+    private static final int DISPLAY = 1;
 
     private static final int ORDERS_PER_MEASURE = 1024;
 
@@ -45,6 +50,9 @@ final class Mirror {
     private final RecordTable orders;
     /** The accounts and pairs that have quoted. A level's key among the orders is the negated slot here, and its rank. */
     private final RecordTable quoters;
+
+    /** By their slots among the orders. */
+    private final RecordTable icebergs;
 
     private final PriceLevels levels;
     private final Int2ObjectHashMap<Market> markets = new Int2ObjectHashMap<>();
@@ -61,6 +69,7 @@ final class Mirror {
     Mirror(long salt) {
         orders = memory.newTable(PUBLIC_ID + 1);
         quoters = memory.newTable(0);
+        icebergs = memory.newTable(DISPLAY + 1);
         levels = new PriceLevels(memory);
         memory.salt(salt);
     }
@@ -95,24 +104,14 @@ final class Mirror {
     void merge(BookPage page, long stamp) {
         timeMicros = timeMicros == 0 ? Stamp.micros(stamp) : timeMicros;
         for (BookPage.Order order : page.orders()) {
-            if (order.isLevel()) {
-                restLevel(
-                        quoter(order.account(), order.pair()),
-                        order.pair(),
-                        order.side(),
-                        order.price(),
-                        order.open(),
-                        order.publicId());
-            } else {
-                rest(
-                        order.account(),
-                        order.id(),
-                        order.pair(),
-                        order.side(),
-                        order.price(),
-                        order.open(),
-                        order.publicId());
-            }
+            long rank = rank(order.side(), order.price());
+            long owner = order.isLevel() ? quoter(order.account(), order.pair()) : order.account();
+            long id = order.isLevel() ? rank : order.id();
+            resize(
+                    place(owner, id, order.pair(), rank, order.publicId(), order.displayLots()),
+                    order.open(),
+                    order.shown(),
+                    0);
         }
         page.sequences().forEach(last -> market(last.pair()).startAt(last));
         whole = page.isLast();
@@ -136,14 +135,7 @@ final class Mirror {
                 Market market = onStep(result.phase().pair(), result.phase().pairSeq());
                 market.auction.onChange(result.phase());
             } else if (kind == LaneRecord.RESTING && !result.waits()) {
-                rest(
-                        result.account,
-                        result.clientOrderId,
-                        result.request.pair,
-                        result.side,
-                        result.request.price,
-                        result.quantity,
-                        result.publicId);
+                onResting();
             } else if (kind == LaneRecord.DONE && result.endsOrder()) {
                 remove(
                         !result.endsLevel()
@@ -176,10 +168,10 @@ final class Mirror {
 
     private void onTrade(long stamp) {
         market(result.request.pair).onTrade(result.trade, result.request.side, result.trade.timeMicros(stamp));
-        fill(maker());
+        fill(maker(), result.trade.nextPartIdOf(true));
         if (result.trade.inUncross) {
             onRequest();
-            fill(taker());
+            fill(taker(), result.trade.nextPartIdOf(false));
         }
     }
 
@@ -212,8 +204,8 @@ final class Mirror {
     }
 
     private void restLevel(long quoter, int pair, Side side, long price, long open, long publicId) {
-        if (orders.get(orders.find(quoter, rank(side, price)), OPEN) != open) {
-            rest(quoter, rank(side, price), pair, side, price, open, publicId);
+        if (orders.get(orders.find(quoter, rank(side, price)), SHOWN) != open) {
+            resize(place(quoter, rank(side, price), pair, rank(side, price), publicId, 0), open, open, 0);
         }
     }
 
@@ -225,45 +217,97 @@ final class Mirror {
         return side == Side.BUY ? -price : price;
     }
 
-    private void fill(int order) {
+    /** @param nextPartId see {@link Trade#nextPartId} */
+    private void fill(int order, long nextPartId) {
         if (order == NONE) {
             Invariant.check(!whole, "a trade's resting order is on the book");
             return;
         }
-        Invariant.check(orders.add(order, OPEN, -result.trade.quantity) >= 0, "a resting order has what it trades");
-        change(order, -result.trade.quantity, 0);
-        tell(order, result.trade.tradeSeq);
+        long left = open(order) - result.trade.quantity;
+        Invariant.check(left >= 0, "a resting order has what it trades");
+        resize(order, left, Math.max(0, orders.get(order, SHOWN) - result.trade.quantity), result.trade.tradeSeq);
+        if (nextPartId != 0) {
+            orders.set(order, PUBLIC_ID, nextPartId);
+            resize(order, left, Math.min(left, icebergs.get(icebergOf(order), DISPLAY)), 0);
+        }
     }
 
-    private void rest(long account, long id, int pair, Side side, long price, long open, long publicId) {
+    private void onResting() {
+        OrderState state = result.states.requester;
+        long displayLots = state == null ? 0 : state.conditions().displayLots();
+        int order = place(
+                result.account,
+                result.clientOrderId,
+                result.request.pair,
+                rank(result.side, result.request.price),
+                result.publicId,
+                displayLots);
+        // An iceberg that keeps its place shows no more than it did.
+        long most = displayLots == 0
+                ? result.quantity
+                : orders.get(order, SHOWN) == 0 ? displayLots : orders.get(order, SHOWN);
+        resize(order, result.quantity, Math.min(result.quantity, most), 0);
+    }
+
+    /** Returns the order as it was if it has kept its place, and otherwise a new one with no lots. */
+    private int place(long account, long id, int pair, long rank, long publicId, long displayLots) {
         int known = orders.find(account, id);
         if (known != NONE && publicId != 0 && orders.get(known, PUBLIC_ID) == publicId) {
-            change(known, open - orders.get(known, OPEN), 0);
-            orders.set(known, OPEN, open);
-            tell(known, 0);
-            return;
+            return known;
         }
         remove(known);
         ordersUntilMeasure--;
         int order = orders.insert(account, id);
         orders.set(order, PAIR, pair);
-        orders.set(order, RANK, rank(side, price));
-        orders.set(order, OPEN, open);
+        orders.set(order, RANK, rank);
         orders.set(order, PUBLIC_ID, publicId);
-        change(order, open, 1);
-        tell(order, 0);
+        if (displayLots != 0) {
+            icebergs.set(icebergs.insert(order, 0), DISPLAY, displayLots);
+        }
+        return order;
     }
 
     private void remove(int order) {
         if (order != NONE) {
-            change(order, -orders.get(order, OPEN), -1);
-            // Its last fill has been told.
-            if (orders.get(order, OPEN) != 0) {
-                orders.set(order, OPEN, 0);
-                tell(order, 0);
+            resize(order, 0, 0, 0);
+            if (icebergOf(order) != NONE) {
+                icebergs.remove(icebergOf(order));
             }
             orders.remove(order);
         }
+    }
+
+    /** An order that shows nothing is gone, for the public, and is told so only once. */
+    private void resize(int order, long open, long shown, long tradeSeq) {
+        long wasShown = orders.get(order, SHOWN);
+        long wasHidden = open(order) - wasShown;
+        if (shown == wasShown && open - shown == wasHidden && shown == 0) {
+            return;
+        }
+        orders.set(order, SHOWN, shown);
+        if (open - shown != wasHidden) {
+            icebergs.set(icebergOf(order), HIDDEN, open - shown);
+        }
+        long rank = orders.get(order, RANK);
+        market((int) orders.get(order, PAIR))
+                .change(
+                        rank < 0 ? Side.BUY : Side.SELL,
+                        Math.abs(rank),
+                        shown - wasShown,
+                        open - shown - wasHidden,
+                        Long.signum(shown) - Long.signum(wasShown));
+        // News of an iceberg that has only lost hidden lots would give it away.
+        if (shown != wasShown || open - shown == wasHidden) {
+            tell(order, tradeSeq);
+        }
+    }
+
+    private long open(int order) {
+        return orders.get(order, SHOWN) + icebergs.get(icebergOf(order), HIDDEN);
+    }
+
+    private int icebergOf(int order) {
+        return icebergs.size() == 0 ? NONE : icebergs.find(order, 0);
     }
 
     private void tell(int order, long tradeSeq) {
@@ -273,11 +317,11 @@ final class Mirror {
         }
     }
 
-    private int scan(int pair, int firstSlot, List<PublicOrder> found) {
+    int scan(int pair, int firstSlot, List<PublicOrder> found) {
         int end = (int) Math.min((long) firstSlot + OrderView.SLOTS_PER_PIECE, orders.slotLimit());
         int order = firstSlot;
         for (; order < end && found.size() < OrderView.ORDERS_PER_PIECE; order++) {
-            if (orders.inUse(order) && orders.get(order, PAIR) == pair) {
+            if (orders.inUse(order) && orders.get(order, PAIR) == pair && orders.get(order, SHOWN) != 0) {
                 found.add(describe(order, 0));
             }
         }
@@ -290,12 +334,7 @@ final class Mirror {
                 orders.get(order, PUBLIC_ID),
                 rank < 0 ? Side.BUY : Side.SELL,
                 Math.abs(rank),
-                orders.get(order, OPEN),
+                orders.get(order, SHOWN),
                 tradeSeq);
-    }
-
-    private void change(int order, long lots, int count) {
-        long rank = orders.get(order, RANK);
-        market((int) orders.get(order, PAIR)).change(rank < 0 ? Side.BUY : Side.SELL, Math.abs(rank), lots, count);
     }
 }

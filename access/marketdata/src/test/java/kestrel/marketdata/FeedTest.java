@@ -122,7 +122,7 @@ class FeedTest {
         int updates = 2 * Feed.MAX_QUEUED;
         for (int seq = 1; seq <= updates; seq++) {
             market.onRequest(seq);
-            market.change(Side.BUY, 100, 1, 1);
+            market.change(Side.BUY, 100, 1, 0, 1);
             market.publish(seq);
             assertThat(quick.poll()).extracting(Item::seq).isEqualTo((long) seq);
         }
@@ -155,7 +155,7 @@ class FeedTest {
 
         for (int seq = 1; seq <= 1000; seq++) {
             market.onRequest(seq);
-            market.change(Side.BUY, 100, 1, 1);
+            market.change(Side.BUY, 100, 1, 0, 1);
             market.publish(seq);
             queues.trim(market.feeds, limitBytes);
             assertThat(quick.poll()).extracting(Item::seq).isEqualTo(seq - 1L);
@@ -173,7 +173,7 @@ class FeedTest {
         int levels = 5 * Market.LEVELS_PER_PIECE / 2;
         Map<Long, Long> expected = new TreeMap<>();
         for (long price = 1; price <= levels; price++) {
-            market.change(Side.SELL, price, 1, 1);
+            market.change(Side.SELL, price, 1, 0, 1);
             expected.put(price, 1L);
         }
         Feed feed = new Feed(0, false, () -> {}, source, queues);
@@ -192,7 +192,7 @@ class FeedTest {
                 // The level that the next piece follows goes, and so does one that it would have held.
                 market.onRequest(market.seq() + 1);
                 for (long price : List.of(asks.getLast().price(), asks.getLast().price() + 5)) {
-                    market.change(Side.SELL, price, -1, -1);
+                    market.change(Side.SELL, price, -1, 0, -1);
                     expected.remove(price);
                 }
                 market.publish(0);

@@ -27,6 +27,7 @@ enum Field {
     TRAIL,
     TRAIL_BPS,
     QUANTITY,
+    DISPLAY_QUANTITY,
     MAX_SPEND,
     TARGET_CLIENT_ORDER_ID,
     LABEL,

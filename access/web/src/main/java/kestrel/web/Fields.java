@@ -282,6 +282,7 @@ final class Fields implements TermsReader.Stated {
         return switch (part) {
             case PRICE -> Field.PRICE;
             case STOP_PRICE -> Field.STOP_PRICE;
+            case DISPLAY_QUANTITY -> Field.DISPLAY_QUANTITY;
             case TRAIL -> Field.TRAIL;
             case TRAIL_BPS -> Field.TRAIL_BPS;
             case STOP_LIMIT_PRICE -> Field.STOP_LIMIT_PRICE;

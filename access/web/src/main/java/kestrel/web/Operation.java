@@ -8,6 +8,7 @@ import static kestrel.web.Field.ASSET;
 import static kestrel.web.Field.BIDS;
 import static kestrel.web.Field.CLIENT_ORDER_ID;
 import static kestrel.web.Field.CURSOR;
+import static kestrel.web.Field.DISPLAY_QUANTITY;
 import static kestrel.web.Field.EXPIRES_AT;
 import static kestrel.web.Field.FIRST_SENT;
 import static kestrel.web.Field.FROM;
@@ -60,6 +61,7 @@ enum Operation {
                     STOP_LIMIT_PRICE,
                     TRAIL,
                     TRAIL_BPS,
+                    DISPLAY_QUANTITY,
                     MAX_SPEND,
                     LABEL,
                     VALID_UNTIL,
@@ -72,7 +74,17 @@ enum Operation {
             "POST",
             "/v1/replaces",
             mask(ACCOUNT, CLIENT_ORDER_ID, PAIR, TARGET_CLIENT_ORDER_ID, QUANTITY),
-            mask(PRICE, STOP_PRICE, STOP_LIMIT_PRICE, TRAIL, TRAIL_BPS, LABEL, VALID_UNTIL, RESENT, FIRST_SENT)),
+            mask(
+                    PRICE,
+                    STOP_PRICE,
+                    STOP_LIMIT_PRICE,
+                    TRAIL,
+                    TRAIL_BPS,
+                    DISPLAY_QUANTITY,
+                    LABEL,
+                    VALID_UNTIL,
+                    RESENT,
+                    FIRST_SENT)),
     QUOTE(
             "POST",
             "/v1/quotes",

@@ -174,6 +174,9 @@ final class Reports {
         } else if (conditions.trailBps() != 0) {
             out.number("trail_bps", conditions.trailBps());
         }
+        if (conditions.displayLots() != 0) {
+            out.amount("display_quantity", conditions.displayLots(), markets.lotSize(pair));
+        }
         writeMaxSpend(pair, conditions.maxSpend(), markets, out);
     }
 

@@ -8,7 +8,7 @@ import java.util.List;
  * @param timeMicros when it ended
  * @param price in ticks; zero for a market order
  * @param total in lots, including what filled. Zero for a buy by amount, and unless it {@link #hasTerms}
- * @param conditions of a stop or an {@code oco} that was never triggered
+ * @param conditions of an iceberg, or of a stop or an {@code oco} that was never triggered
  * @param maxSpend in units of the quote asset, of a buy by amount; otherwise zero
  */
 public record ClosedOrder(

@@ -1,7 +1,7 @@
 package kestrel.protocol;
 
 /**
- * What triggers an order, and what it then becomes. An order has none once it has been triggered.
+ * What triggers an order and what it then becomes, or how much of it shows. An order has none once it has been triggered.
  *
  * @param stopPrice in ticks
  * @param isOco whether the order rests on its book meanwhile
@@ -9,24 +9,39 @@ package kestrel.protocol;
  * @param maxSpend for an {@code oco} buy with no such price: the units that all its fills together may cost
  * @param trail in ticks: how far a trailing stop's price stays from the best trade since it arrived. Only its shard knows that price
  * @param trailBps the same, in basis points of that trade's price
+ * @param displayLots of an iceberg: the most that market data shows of it
  */
-public record Conditions(long stopPrice, boolean isOco, long stopLimitPrice, long maxSpend, long trail, long trailBps) {
-    public static final Conditions NONE = new Conditions(0, false, 0, 0, 0, 0);
+public record Conditions(
+        long stopPrice,
+        boolean isOco,
+        long stopLimitPrice,
+        long maxSpend,
+        long trail,
+        long trailBps,
+        long displayLots) {
+    public static final Conditions NONE = new Conditions(0, false, 0, 0, 0, 0, 0);
 
     public static final long MAX_TRAIL = Long.MAX_VALUE / 2;
     public static final long MAX_TRAIL_BPS = 9_999;
 
+    /** An iceberg shows at least this share of its quantity, which bounds the trades that it can cause. */
+    public static final int MAX_PARTS = 1000;
+
+    public static Conditions ofIceberg(long displayLots) {
+        return new Conditions(0, false, 0, 0, 0, 0, displayLots);
+    }
+
     public static Conditions ofOco(long stopPrice, long stopLimitPrice, long maxSpend) {
-        return new Conditions(stopPrice, true, stopLimitPrice, maxSpend, 0, 0);
+        return new Conditions(stopPrice, true, stopLimitPrice, maxSpend, 0, 0, 0);
     }
 
     /** From its {@link #trigger}. */
     public static Conditions ofStop(long trigger) {
         if (trigger >= 0) {
-            return trigger == 0 ? NONE : new Conditions(trigger, false, 0, 0, 0, 0);
+            return trigger == 0 ? NONE : new Conditions(trigger, false, 0, 0, 0, 0, 0);
         }
         boolean inBps = trigger % 2 != 0;
-        return new Conditions(0, false, 0, 0, inBps ? 0 : -trigger / 2, inBps ? -trigger / 2 : 0);
+        return new Conditions(0, false, 0, 0, inBps ? 0 : -trigger / 2, inBps ? -trigger / 2 : 0, 0);
     }
 
     /** The stop price or the trail in one number. A trail is doubled and negated, and one less if it is in basis points. */
@@ -39,7 +54,7 @@ public record Conditions(long stopPrice, boolean isOco, long stopLimitPrice, lon
     }
 
     public boolean isNone() {
-        return equals(NONE);
+        return (stopPrice | stopLimitPrice | maxSpend | trail | trailBps | displayLots) == 0 && !isOco;
     }
 
     /** Whether they keep the order off its book. */
@@ -49,7 +64,12 @@ public record Conditions(long stopPrice, boolean isOco, long stopLimitPrice, lon
 
     /** Whether they must be sent beside an {@link OrderState}, whose own numbers have room only for those of a waiting stop. */
     public boolean needOwnRecord() {
-        return isOco;
+        return isOco || displayLots != 0;
+    }
+
+    /** Whether an order of so many lots in all may have these conditions. */
+    public boolean showsEnoughOf(long lots) {
+        return displayLots == 0 || displayLots >= Math.ceilDiv(lots, MAX_PARTS);
     }
 
     /** A replace keeps the prices that it leaves out. */
@@ -57,7 +77,7 @@ public record Conditions(long stopPrice, boolean isOco, long stopLimitPrice, lon
         Conditions asked = replace.conditions();
         Conditions trigger = asked.waits() ? asked : this;
         long limit = asked.stopLimitPrice != 0 ? asked.stopLimitPrice : stopLimitPrice;
-        return new Conditions(trigger.stopPrice, isOco, limit, maxSpend, trigger.trail, trigger.trailBps);
+        return new Conditions(trigger.stopPrice, isOco, limit, maxSpend, trigger.trail, trigger.trailBps, displayLots);
     }
 
     /** For an {@code oco}: a sell's stop price must be below the price at which it rests, and a buy's above. */
@@ -93,11 +113,13 @@ public record Conditions(long stopPrice, boolean isOco, long stopLimitPrice, lon
                 .varint(stopLimitPrice)
                 .varint(maxSpend)
                 .varint(trail)
-                .varint(trailBps));
+                .varint(trailBps)
+                .varint(displayLots));
     }
 
     public static Conditions read(Decoder in) {
         Decoder blob = in.blob(new Decoder());
-        return new Conditions(blob.varint(), blob.flag(), blob.varint(), blob.varint(), blob.varint(), blob.varint());
+        return new Conditions(
+                blob.varint(), blob.flag(), blob.varint(), blob.varint(), blob.varint(), blob.varint(), blob.varint());
     }
 }

@@ -26,7 +26,7 @@ public final class Fingerprint {
         if (!terms.isNone()) {
             hash = mix(mix(hash, terms.stopPrice()), terms.isOco() ? 1 : 0);
             hash = mix(mix(hash, terms.stopLimitPrice()), terms.maxSpend());
-            hash = mix(mix(hash, terms.trail()), terms.trailBps());
+            hash = mix(mix(mix(hash, terms.trail()), terms.trailBps()), terms.displayLots());
         }
         if (request.isOfLadder()) {
             hash = mix(mix(hash, request.get(OrderField.WINDOW_MILLIS)), request.get(OrderField.BY_VALUE));

@@ -57,7 +57,7 @@ public final class LevelList {
         add(id, newSide, ticks, lots, filledLots, value, ending, 0);
     }
 
-    /** The public id is zero unless the level stands, and stood before. */
+    /** The public id is zero unless the level stands, and {@link PublicIds#ofLevel} does not give it. */
     public void add(
             long id,
             Side newSide,

@@ -55,7 +55,10 @@ public enum OrderField implements Field {
 
     /** On a trailing stop or its replace, which has one of the two in place of a stop price. See {@link Conditions#trail}. */
     TRAIL(Part.TERMS, Rulebook.V0_7),
-    TRAIL_BPS(Part.TERMS, Rulebook.V0_7);
+    TRAIL_BPS(Part.TERMS, Rulebook.V0_7),
+
+    /** On an iceberg. Its replace may repeat it. */
+    DISPLAY_LOTS(Part.TERMS, Rulebook.V0_7);
 
     /** Who sets a field, and how far it goes. */
     public enum Part {
@@ -115,7 +118,8 @@ public enum OrderField implements Field {
         return switch (this) {
             case LADDER, QUOTE_NUMBER, QUOTE_OUTCOME, ID_APART -> action == Action.QUOTE;
             case WINDOW_MILLIS, BY_VALUE -> action == Action.PROTECT;
-            case STOP_PRICE, STOP_LIMIT_PRICE, TRAIL, TRAIL_BPS -> action == Action.NEW || action == Action.REPLACE;
+            case STOP_PRICE, STOP_LIMIT_PRICE, TRAIL, TRAIL_BPS, DISPLAY_LOTS ->
+                action == Action.NEW || action == Action.REPLACE;
             case OCO, OCO_MAX_SPEND -> action == Action.NEW;
             default -> true;
         };

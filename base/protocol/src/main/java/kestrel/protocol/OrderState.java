@@ -8,7 +8,7 @@ package kestrel.protocol;
  * @param total in lots, including what has filled. Zero for a buy by amount
  * @param filledValue the sum of ticks times lots over its fills, which stops at the largest long. Zero if the order is not
  *     {@linkplain Request#isTracked tracked} and had a fill under a release before 0.6.0
- * @param conditions of a stop or an {@code oco} that has not been triggered. A stop has no fills until then, so its {@link Conditions#trigger} is written in
+ * @param conditions of an iceberg, or of a stop or an {@code oco} that has not been triggered. A stop has no fills until then, so its {@link Conditions#trigger} is written in
  *     place of their value
  */
 public record OrderState(String label, long price, long total, long filled, long filledValue, Conditions conditions) {

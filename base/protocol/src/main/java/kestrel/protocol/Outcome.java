@@ -26,6 +26,7 @@ public enum Outcome {
     // A quote that has failed for the Reason of the same name, and so has pulled its account's ladder.
     /** Also of a replace that would leave an {@code oco} with its stop price on the wrong side of its price. */
     BAD_PRICE,
+    /** Also of a replace that would give an iceberg over a thousand parts. */
     BAD_QUANTITY,
     OFF_TICK,
     OFF_LOT,

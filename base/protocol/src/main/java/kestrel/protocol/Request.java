@@ -178,6 +178,11 @@ public final class Request {
         return with(OrderField.STOP_LIMIT_PRICE, ticks > 0 ? ticks : -1);
     }
 
+    /** Makes a {@code gtc} or {@code post_only} order an iceberg, which shows so many lots at a time. */
+    public Request withDisplay(long lots) {
+        return with(OrderField.DISPLAY_LOTS, lots > 0 ? lots : -1);
+    }
+
     /** Sets all of them as they are, valid or not. */
     public Request with(Conditions all) {
         return with(OrderField.STOP_PRICE, all.stopPrice())
@@ -185,7 +190,8 @@ public final class Request {
                 .with(OrderField.STOP_LIMIT_PRICE, all.stopLimitPrice())
                 .with(OrderField.OCO_MAX_SPEND, all.maxSpend())
                 .with(OrderField.TRAIL, all.trail())
-                .with(OrderField.TRAIL_BPS, all.trailBps());
+                .with(OrderField.TRAIL_BPS, all.trailBps())
+                .with(OrderField.DISPLAY_LOTS, all.displayLots());
     }
 
     /** As they were sent. An order that {@link #isTriggered} still has them here. */
@@ -199,7 +205,8 @@ public final class Request {
                 get(OrderField.STOP_LIMIT_PRICE),
                 get(OrderField.OCO_MAX_SPEND),
                 get(OrderField.TRAIL),
-                get(OrderField.TRAIL_BPS));
+                get(OrderField.TRAIL_BPS),
+                displayLots());
     }
 
     /** Makes a stop into the order that its shard enters. */
@@ -234,7 +241,8 @@ public final class Request {
 
     /** Whether such an order has an {@link OrderState} in its reports, and its fills kept by funds. */
     public boolean isTracked() {
-        return has(OptionValues.ONCE | OptionValues.LABEL) || isOco();
+        return has(OptionValues.ONCE | OptionValues.LABEL)
+                || (has(OptionValues.FIELDS) && action == Action.NEW && (isOco() || displayLots() != 0));
     }
 
     public boolean once() {
@@ -415,6 +423,15 @@ public final class Request {
     /** Whether it is a stop, or a replace that gives a stop price or a trail. An {@code oco} is neither. */
     public boolean isStop() {
         return has(OptionValues.FIELDS) && (stopPrice() != 0 || trails()) && !isOco();
+    }
+
+    /** Zero unless it is an iceberg. */
+    public long displayLots() {
+        return get(OrderField.DISPLAY_LOTS);
+    }
+
+    public boolean hasConditions() {
+        return has(OptionValues.FIELDS) && (stopPrice() != 0 || trails() || displayLots() != 0);
     }
 
     public boolean trails() {

@@ -213,8 +213,8 @@ public final class ResultWriter {
         out.u8(LaneRecord.RESTING.firstByte()).varint(quantity).varint(released);
     }
 
-    /** The same, after a replace that has kept the order's place. Releases before 0.7.0 give no id. */
-    public void stillResting(long quantity, long released, long publicId) {
+    /** The same, for an order that has kept its place, or whose id is not the one that {@link PublicIds#ofOrder} gives. Zero is none. */
+    public void restingAs(long quantity, long released, long publicId) {
         if (publicId == 0) {
             resting(quantity, released);
         } else {

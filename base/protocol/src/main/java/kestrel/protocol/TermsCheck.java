@@ -34,8 +34,20 @@ public final class TermsCheck {
         }
         if (request.fields().isEmpty()) {
             return null;
+        } else if (request.displayLots() != 0) {
+            return faultInIceberg(request);
         }
         return request.trails() ? faultInTrail(request) : faultInOco(request, pair);
+    }
+
+    /** Only an order that rests from the start can be one. */
+    private static @Nullable Reason faultInIceberg(Request request) {
+        Conditions terms = request.conditions();
+        if (request.market || !request.tif.canRest()) {
+            return Reason.BAD_TIF;
+        }
+        boolean isAlone = terms.equals(Conditions.ofIceberg(terms.displayLots()));
+        return isAlone && terms.showsEnoughOf(request.quantity) ? null : Reason.BAD_QUANTITY;
     }
 
     /** Only a stop market order trails, and it has nothing else to trigger it. */
@@ -46,7 +58,7 @@ public final class TermsCheck {
         }
         boolean isInRange = terms.trail() >= 0 && terms.trailBps() >= 0 && terms.trailBps() <= Conditions.MAX_TRAIL_BPS;
         boolean isAlone = (terms.trail() == 0 || terms.trailBps() == 0)
-                && terms.equals(new Conditions(0, false, 0, 0, terms.trail(), terms.trailBps()));
+                && terms.equals(new Conditions(0, false, 0, 0, terms.trail(), terms.trailBps(), 0));
         return isInRange && isAlone && request.price == 0 ? null : Reason.BAD_PRICE;
     }
 

@@ -8,7 +8,7 @@ public final class Trade {
     private static final int IN_UNCROSS = 1 << (TradeTotals.FLAG_BITS + 1);
     private static final int MAKER_IS_LEVEL = IN_UNCROSS << 1;
     private static final int TAKER_IS_LEVEL = IN_UNCROSS << 2;
-    /** Fee rates, or a release for a maker outside an uncross. */
+    /** Fee rates, a release for a maker outside an uncross, or an iceberg's next part. */
     private static final int HAS_MORE = IN_UNCROSS << 3;
 
     public long tradeSeq;
@@ -44,6 +44,12 @@ public final class Trade {
     /** Units that the maker no longer needs: in an uncross, or as an {@code oco} buy whose other way was dearer. */
     public long makerReleased;
 
+    /** If the trade has one of its orders show its next part, at the back of its price: that part's public id. Otherwise zero. */
+    public long nextPartId;
+
+    /** Only in an uncross. */
+    public boolean nextPartIsTakers;
+
     public final TradeTotals totals = new TradeTotals();
     public final LastQuotes lastQuotes = new LastQuotes();
 
@@ -57,6 +63,11 @@ public final class Trade {
     /** For a trade in an entry with this stamp. */
     public long timeMicros(long stamp) {
         return inUncross ? uncrossMicros : Stamp.micros(stamp);
+    }
+
+    /** See {@link #nextPartId}. Zero if it is the other order's. */
+    public long nextPartIdOf(boolean maker) {
+        return maker == nextPartIsTakers ? 0 : nextPartId;
     }
 
     /** The price at which the maker rested. */
@@ -80,7 +91,8 @@ public final class Trade {
 
     public void write(Encoder out) {
         int totalsFlags = totals.flags(quantity);
-        boolean hasMore = (makerRates | takerRates) != FeeRates.OF_PAIR || (makerReleased != 0 && !inUncross);
+        boolean hasMore =
+                (makerRates | takerRates) != FeeRates.OF_PAIR || (makerReleased != 0 && !inUncross) || nextPartId != 0;
         out.varint(tradeSeq)
                 .varint(makerAccount)
                 .varint(makerOrder)
@@ -103,6 +115,7 @@ public final class Trade {
         }
         if (hasMore) {
             out.varint(makerRates).varint(takerRates).varint(rebate).varint(inUncross ? 0 : makerReleased);
+            out.signed(nextPartIsTakers ? -nextPartId : nextPartId);
         }
     }
 
@@ -133,5 +146,8 @@ public final class Trade {
         takerRates = hasMore ? in.varint() : FeeRates.OF_PAIR;
         rebate = hasMore ? in.varint() : 0;
         makerReleased += hasMore ? in.varint() : 0;
+        long nextPart = hasMore ? in.signed() : 0;
+        nextPartId = Math.abs(nextPart);
+        nextPartIsTakers = nextPart < 0;
     }
 }

@@ -31,7 +31,7 @@ public final class UnlistedPair {
             // number.
             request.withFields(Fields.NONE)
                     .with(new Conditions(
-                            terms.stopPrice() == 0 ? 0 : -1, terms.isOco(), 0, 0, terms.trails() ? -1 : 0, 0));
+                            terms.stopPrice() == 0 ? 0 : -1, terms.isOco(), 0, 0, terms.trails() ? -1 : 0, 0, 0));
         }
         return request.action != Action.QUOTE ? request : Quotes.withLadder(request, Ladder.EMPTY);
     }

@@ -51,7 +51,8 @@ public final class OrderFile {
             "stop_price",
             "stop_limit_price",
             "trail",
-            "trail_bps");
+            "trail_bps",
+            "display_quantity");
 
     private static final int TIME = HEADER.column("time_us");
     private static final int ACCOUNT = HEADER.column("account");
@@ -79,6 +80,7 @@ public final class OrderFile {
     private static final int STOP_LIMIT_PRICE = HEADER.column("stop_limit_price");
     private static final int TRAIL = HEADER.column("trail");
     private static final int TRAIL_BPS = HEADER.column("trail_bps");
+    private static final int DISPLAY_QUANTITY = HEADER.column("display_quantity");
     private static final int VALUE = HEADER.column("value");
     private static final Pattern LEVELS = Pattern.compile("[0-9.,eE+-]+:[0-9.,eE+-]+( .*)?");
     private static final Pattern CLOCK = Pattern.compile("(?i)([01]?[0-9]|2[0-3]):[0-5][0-9]( [a-z]+)?");
@@ -120,6 +122,7 @@ public final class OrderFile {
             return switch (part) {
                 case PRICE -> PRICE;
                 case STOP_PRICE -> STOP_PRICE;
+                case DISPLAY_QUANTITY -> DISPLAY_QUANTITY;
                 case TRAIL -> TRAIL;
                 case TRAIL_BPS -> TRAIL_BPS;
                 case STOP_LIMIT_PRICE -> STOP_LIMIT_PRICE;
@@ -219,8 +222,9 @@ public final class OrderFile {
     }
 
     private static void refuseTermsOfOrder(CsvInput row, String why) {
-        for (int column :
-                new int[] {SIDE, PRICE, STOP_PRICE, STOP_LIMIT_PRICE, TRAIL, TRAIL_BPS, QUANTITY, TARGET, TYPE, TIF}) {
+        for (int column : new int[] {
+            SIDE, PRICE, STOP_PRICE, STOP_LIMIT_PRICE, TRAIL, TRAIL_BPS, DISPLAY_QUANTITY, QUANTITY, TARGET, TYPE, TIF
+        }) {
             if (row.has(column)) {
                 throw row.badValue(column, "does not apply: " + why);
             }

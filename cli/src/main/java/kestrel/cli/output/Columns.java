@@ -16,7 +16,7 @@ import kestrel.protocol.operate.ReverseTrade;
 
 /** Writes the venue's ids and whole numbers as the names and decimal amounts that they stand for. */
 public final class Columns {
-    public static final String AFTER_TYPE = "stop_limit_price,trail,trail_bps";
+    public static final String AFTER_TYPE = "stop_limit_price,trail,trail_bps,display_quantity";
     public static final String CONDITIONS = "stop_price,type," + AFTER_TYPE;
 
     private final Listing listing;
@@ -67,7 +67,8 @@ public final class Columns {
     public CsvOutput afterType(int pair, Conditions conditions) {
         price(pair, conditions.stopLimitPrice());
         price(pair, conditions.trail());
-        return conditions.trailBps() == 0 ? out.empty() : out.number(conditions.trailBps());
+        var _ = conditions.trailBps() == 0 ? out.empty() : out.number(conditions.trailBps());
+        return conditions.displayLots() == 0 ? out.empty() : quantity(pair, conditions.displayLots());
     }
 
     /** Two columns. Each is empty for zero, as a market order has no price and a buy by amount no quantity. */

@@ -38,7 +38,7 @@ public final class HistoryRows implements OrderHistory.Listener {
                     + Columns.AFTER_TYPE;
 
     /** Those after {@code uncross}, which only a request's row fills. */
-    private static final int OPTION_COLUMNS = 11;
+    private static final int OPTION_COLUMNS = 12;
 
     private final Listing listing;
     private final long account;

@@ -49,7 +49,7 @@ public final class OrdersCommand implements Runnable {
      */
     @Option(
             names = "--stop-prices",
-            description = "Add stop_price and the other columns that only a stop or an oco fills.")
+            description = "Add stop_price and the other columns that only a stop, an oco or an iceberg fills.")
     boolean withStopPrices;
 
     @Mixin

@@ -26,7 +26,7 @@ final class ReportBatch {
             "time_us,account,client_order_id,event,reason,pair,pair_seq,side,price,quantity,trade_seq,liquidity,fee,locked,history,detail,level_price,locked_base,rebate,public_id";
     static final int CAPACITY = 4096;
 
-    private static final int WIDTH = 13;
+    private static final int WIDTH = 14;
     /** In place of a pair that is not listed. */
     private static final int UNLISTED = Integer.MIN_VALUE;
 
@@ -126,7 +126,7 @@ final class ReportBatch {
         fields[at + 4] = report.pairSeq;
         fields[at + 5] = report.price;
         fields[at + 6] = report.quantity;
-        fields[at + 7] = report.event == Event.RESTING ? report.publicId : report.tradeSeq;
+        fields[at + 7] = report.tradeSeq;
         fields[at + 8] = report.event == Event.FILL ? report.fee : report.locked;
         fields[at + 9] = report.timeMicros;
         fields[at + 10] = report.inUncross
@@ -134,6 +134,7 @@ final class ReportBatch {
                 : report.removal != null ? FIRST_REMOVAL - report.removal.ordinal() : code(report.detail);
         fields[at + 11] = report.event == Event.ACCEPTED ? report.lockedBase : report.levelPrice;
         fields[at + 12] = report.rebate;
+        fields[at + 13] = report.publicId;
     }
 
     /** It is of no account and no order, so both are zero. */
@@ -200,7 +201,7 @@ final class ReportBatch {
         var _ = event == Event.FILL && side != null
                 ? columns.amount(pair.paidAsset(side), fields[at + 12])
                 : out.empty();
-        (event == Event.RESTING ? out.number(fields[at + 7]) : out.empty()).endRow();
+        (event == Event.RESTING || fields[at + 13] != 0 ? out.number(fields[at + 13]) : out.empty()).endRow();
     }
 
     private static int code(@Nullable Enum<?> value) {

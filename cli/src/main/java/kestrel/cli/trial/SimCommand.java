@@ -89,6 +89,10 @@ public final class SimCommand implements Runnable {
     @Option(names = "--trails", description = "Have traders place and replace trailing stops too.")
     boolean withTrails;
 
+    /** Off for the same reason (journal/icebergs.md). Use it after a change to sweeps or to the uncross. */
+    @Option(names = "--icebergs", description = "Have traders place icebergs too.")
+    boolean withIcebergs;
+
     /** Off for the same reason. Use it before a release. */
     @Option(
             names = "--everything",
@@ -197,6 +201,7 @@ public final class SimCommand implements Runnable {
             case RELIST -> withRelist;
             case AMOUNTS -> withAmounts;
             case OCO -> withOco;
+            case ICEBERGS -> withIcebergs;
             case TRAILS -> withTrails;
             case HALTS, MASS_QUOTES -> false;
         });

@@ -38,7 +38,7 @@ public final class OrderEvent {
     /** Of a buy by amount, as it ends. */
     public long maxSpend;
 
-    /** Of what rests. */
+    /** Of what rests, or of the next part that an iceberg shows after a fill. */
     public long publicId;
 
     public long tradeSeq;

@@ -135,6 +135,7 @@ public final class OrderEvents {
         event.quantity = trade.quantity;
         event.tradeSeq = trade.tradeSeq;
         event.maker = maker;
+        event.publicId = trade.nextPartIdOf(maker);
         if (maker ? trade.makerIsLevel : trade.takerIsLevel) {
             event.levelPrice = maker ? trade.makerPrice() : taker.price;
         }

@@ -21,7 +21,34 @@ public record BookPage(int nextSlot, List<Order> orders, List<Sequence> sequence
     private static final int SLOTS = 2048;
     private static final Side[] SIDES = Side.values();
 
-    public record Order(long account, long id, int pair, Side side, long price, long open, long publicId) {
+    /** Only an iceberg has a display quantity. Any other order shows all its open lots. */
+    public record Order(
+            long account,
+            long id,
+            int pair,
+            Side side,
+            long price,
+            long open,
+            long publicId,
+            long displayLots,
+            long shown) {
+        private static Order read(Decoder in) {
+            long account = in.varint();
+            long id = in.varint();
+            int pair = in.count();
+            Side side = in.code(SIDES);
+            long price = in.varint();
+            long open = in.varint();
+            return new Order(account, id, pair, side, price, open, 0, 0, open);
+        }
+
+        private Order withRest(Decoder in) {
+            long publicId = in.signed();
+            long displayLots = in.varint();
+            return new Order(
+                    account, id, pair, side, price, open, publicId, displayLots, displayLots == 0 ? open : in.varint());
+        }
+
         /** A quote's level has no id of its own. */
         public boolean isLevel() {
             return id < 0;
@@ -45,12 +72,18 @@ public record BookPage(int nextSlot, List<Order> orders, List<Sequence> sequence
 
     public static void write(MatchingMachine machine, int firstSlot, Encoder out) {
         Books books = machine.books();
-        Encoder publicIds = new Encoder();
+        Encoder rest = new Encoder();
         int next = books.forEach(firstSlot, SLOTS, order -> {
             out.flag(true).varint(books.account(order)).varint(books.clientOrderId(order));
             out.varint(books.pair(order)).code(books.side(order));
             out.varint(books.price(order)).varint(books.open(order));
-            publicIds.signed(machine.publicIds.of(order));
+            rest.signed(machine.publicIds.of(order));
+            if (Traits.has(books.traits(order), Traits.ICEBERG)) {
+                RestingOrder iceberg = machine.resting(order);
+                rest.varint(iceberg.conditions().displayLots()).varint(iceberg.shownLots());
+            } else {
+                rest.varint(0);
+            }
         });
         out.flag(false).varint(next);
         out.list(
@@ -58,22 +91,21 @@ public record BookPage(int nextSlot, List<Order> orders, List<Sequence> sequence
                 (pair, to) -> Sequence.write(machine, pair.id(), to));
         // Last, where a gateway of 0.6.0 leaves them unread.
         if (machine.publicIds.areGiven()) {
-            out.blob(publicIds);
+            out.blob(rest);
         }
     }
 
     public static BookPage read(Decoder in) {
         List<Order> orders = new ArrayList<>();
         while (in.flag()) {
-            orders.add(new Order(in.varint(), in.varint(), in.count(), in.code(SIDES), in.varint(), in.varint(), 0));
+            orders.add(Order.read(in));
         }
         int nextSlot = in.count();
         List<Sequence> sequences = in.list(Sequence::read);
         boolean hasPublicIds = in.hasRemaining();
         if (hasPublicIds) {
-            Decoder ids = in.blob(new Decoder());
-            orders.replaceAll(order ->
-                    new Order(order.account, order.id, order.pair, order.side, order.price, order.open, ids.signed()));
+            Decoder rest = in.blob(new Decoder());
+            orders.replaceAll(order -> order.withRest(rest));
         }
         return new BookPage(nextSlot, orders, sequences, hasPublicIds);
     }

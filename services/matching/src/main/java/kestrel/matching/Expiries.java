@@ -131,12 +131,18 @@ final class Expiries {
             } else {
                 live++;
                 // A level may be pulled before the request gets to it.
-                wanted -= books.isOf(order, request.account, firm) || books.isLevel(order) ? 0 : books.open(order);
+                wanted -= books.isOf(order, request.account, firm) || books.isLevel(order) ? 0 : firstPart(order);
             }
             order = behind;
         }
         budget.spend(live);
         return true;
+    }
+
+    private long firstPart(int order) {
+        return Traits.has(books.traits(order), Traits.ICEBERG)
+                ? extras.icebergs.shownLots(books.account(order), books.clientOrderId(order), books.open(order))
+                : books.open(order);
     }
 
     private boolean isDue(int order) {

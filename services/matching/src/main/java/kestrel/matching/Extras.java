@@ -21,6 +21,7 @@ final class Extras {
 
     final Deadlines expiries;
     final WaitingStops waiting;
+    final Icebergs icebergs;
 
     private final OrderNotes notes;
     private final TargetState described = new TargetState();
@@ -33,6 +34,7 @@ final class Extras {
         notes = new OrderNotes(memory);
         plainFills = new PartFills(memory);
         waiting = new WaitingStops(memory.addedIn(Rulebook.V0_7), expiries);
+        icebergs = new Icebergs(memory.addedIn(Rulebook.V0_7));
     }
 
     Lookahead lookahead() {
@@ -56,6 +58,8 @@ final class Extras {
         }
         if (Traits.has(traits, Traits.OCO)) {
             waiting.addOco(order);
+        } else if (Traits.has(traits, Traits.ICEBERG)) {
+            icebergs.add(order.account, order.clientOrderId, order.displayLots());
         }
     }
 
@@ -70,11 +74,18 @@ final class Extras {
         }
         if (Traits.has(traits, Traits.OCO)) {
             waiting.remove(waiting.find(account, clientOrderId));
+        } else if (Traits.has(traits, Traits.ICEBERG)) {
+            icebergs.remove(account, clientOrderId);
         }
     }
 
     Conditions conditions(long account, long clientOrderId, int traits) {
-        return Traits.has(traits, Traits.OCO) ? waiting.conditions(account, clientOrderId) : Conditions.NONE;
+        if (!Traits.has(traits, Traits.OCO | Traits.ICEBERG)) {
+            return Conditions.NONE;
+        }
+        return Traits.has(traits, Traits.OCO)
+                ? waiting.conditions(account, clientOrderId)
+                : Conditions.ofIceberg(icebergs.displayLots(account, clientOrderId));
     }
 
     boolean isDue(long account, long clientOrderId, int traits, long nowMicros) {
@@ -130,14 +141,13 @@ final class Extras {
 
     void describe(long account, long clientOrderId, int traits, long price, long total, long open, TargetState into) {
         int note = notes.find(account, clientOrderId);
-        boolean isOco = Traits.has(traits, Traits.OCO);
         notes.readLabel(note, into.label);
         into.price = price;
         into.total = total;
         into.filled = total - open;
         into.filledValue =
-                note != NONE || isOco ? notes.filledValue(note) : plainFills.value(account, clientOrderId, into.filled);
-        into.conditions = isOco ? waiting.conditions(account, clientOrderId) : Conditions.NONE;
+                note != NONE ? notes.filledValue(note) : plainFills.value(account, clientOrderId, into.filled);
+        into.conditions = conditions(account, clientOrderId, traits);
     }
 
     /** Gives an applied replace's label to its order, if that is tracked and still open. */

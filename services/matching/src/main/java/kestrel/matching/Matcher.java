@@ -8,7 +8,6 @@ import kestrel.protocol.Decoder;
 import kestrel.protocol.Encoder;
 import kestrel.protocol.Ladder;
 import kestrel.protocol.LadderChange.Cause;
-import kestrel.protocol.OrderField;
 import kestrel.protocol.Outcome;
 import kestrel.protocol.Pair;
 import kestrel.protocol.Quotes;
@@ -278,7 +277,7 @@ final class Matcher {
             targetState.isRepeated = true;
         }
         Conditions before = order.conditions();
-        if (!before.isOco() ? !request.conditions().isNone() : changesType(request, before)) {
+        if (changesType(request, before)) {
             return Outcome.WRONG_TYPE;
         } else if (openLots <= 0) {
             takeOff(pair, order, Outcome.CANCELLED, request.locked);
@@ -296,7 +295,7 @@ final class Matcher {
         }
         if (keepsPlace) {
             books.shrink(order.slot, total - request.quantity);
-            results.stillResting(openLots, taker.beginResting(pair, request), publicIds.of(order.slot));
+            results.restingAs(openLots, taker.beginResting(pair, request), publicIds.of(order.slot));
         } else {
             books.remove(order.slot);
             taker.match(pair, request);
@@ -305,8 +304,14 @@ final class Matcher {
         return applied(request);
     }
 
-    private static boolean changesType(Request replace, Conditions ofOco) {
-        return replace.price == 0 || (ofOco.stopLimitPrice() == 0 && replace.get(OrderField.STOP_LIMIT_PRICE) != 0);
+    private static boolean changesType(Request replace, Conditions before) {
+        Conditions asked = replace.conditions();
+        if (!before.isOco()) {
+            return !asked.isNone() && !asked.equals(before);
+        }
+        return replace.price == 0
+                || asked.displayLots() != 0
+                || (before.stopLimitPrice() == 0 && asked.stopLimitPrice() != 0);
     }
 
     /** For a replace that does more than lower its order's quantity. */
@@ -315,6 +320,8 @@ final class Matcher {
             return Outcome.STALE;
         } else if (after.isOco() && !after.isOnItsSideOf(replace.side, replace.price)) {
             return Outcome.BAD_PRICE;
+        } else if (!after.showsEnoughOf(replace.quantity)) {
+            return Outcome.BAD_QUANTITY;
         } else if (!taker.canAfford(pair, replace, after)) {
             return Outcome.SHORT_LOCK;
         } else if ((order.has(Traits.POST_ONLY) || replace.tif == TimeInForce.POST_ONLY) && taker.crosses(replace)) {

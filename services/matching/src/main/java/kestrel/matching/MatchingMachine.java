@@ -114,7 +114,8 @@ public final class MatchingMachine implements DerivedMachine {
         cascade =
                 new Cascade(pairs, waiting, books, resting, stops, matcher, expiries, limits, phases, budget, results);
         PriceSearch search = new PriceSearch(added, books.levels());
-        Uncross uncross = new Uncross(pairs, books, resting, protection, budget, results, taker.forSettlement);
+        Uncross uncross =
+                new Uncross(pairs, books, resting, protection, publicIds, budget, results, taker.forSettlement);
         UncrossOverflows overflows = new UncrossOverflows(latest, books, resting, matcher, budget);
         auctions = new Auctions(
                 added, rules, pairs, phases, limits, breakers, overlap, expiries, search, overflows, uncross, cascade,
@@ -382,6 +383,11 @@ public final class MatchingMachine implements DerivedMachine {
                 new BookPlaces(books.size() + (long) BookPlaces.OF_STOP * waiting.size(), extras.size()));
     }
 
+    /** Reads one of the {@link #books}' orders. */
+    RestingOrder resting(int slot) {
+        return new RestingOrder(books, extras, quoted).read(slot);
+    }
+
     Books books() {
         return books;
     }
@@ -454,7 +460,7 @@ public final class MatchingMachine implements DerivedMachine {
     }
 
     private OpenOrder describe(int slot) {
-        RestingOrder order = new RestingOrder(books, extras, quoted).read(slot);
+        RestingOrder order = resting(slot);
         return new OpenOrder(
                 order.account,
                 order.id(),

@@ -250,11 +250,13 @@ final class Quoting {
         }
         books.setTerms(order, traits, rates, firm);
         levels.name(order, quote.clientOrderId);
-        publicIds.set(order, PublicIds.ofLevel(change.pairSeq, placed));
+        long usualId = PublicIds.ofLevel(change.pairSeq, placed);
+        long publicId = publicIds.ofNewPlace(pairs.get(quote.pair), change.pairSeq, usualId);
+        publicIds.set(order, publicId);
         if (phases.collects(quote.pair)) {
             overlap.onJoined(order);
         }
-        change.standing.add(quote.clientOrderId, side, price, lots, 0, 0, null);
+        change.standing.add(quote.clientOrderId, side, price, lots, 0, 0, null, publicId == usualId ? 0 : publicId);
         return order;
     }
 

@@ -121,7 +121,7 @@ final class RestingOrder {
         return lock(pair) - paid - conditions().lock(pair, side(), price, open - trade.quantity, value);
     }
 
-    private long filledValue() {
+    long filledValue() {
         return extras.filledValue(account, key, traits, total - open);
     }
 
@@ -187,8 +187,29 @@ final class RestingOrder {
             discard();
         } else {
             books.fill(slot, lots);
+            if (has(Traits.ICEBERG)) {
+                extras.icebergs.fill(account, key, lots);
+            }
         }
         return lots == open;
+    }
+
+    /** All its open lots, unless it is an iceberg. */
+    long shownLots() {
+        return has(Traits.ICEBERG) ? extras.icebergs.shownLots(account, key, open) : open;
+    }
+
+    /** Whether a trade of so many lots leaves it only hidden ones. */
+    boolean usesUpItsPart(long lots) {
+        return has(Traits.ICEBERG) && lots < open && lots >= shownLots();
+    }
+
+    /** Follows such a fill. It keeps its slot. */
+    void showNextPart() {
+        long left = books.open(slot);
+        books.dequeue(slot);
+        books.enqueue(slot, pair, side(), price, total, left, traits);
+        extras.icebergs.showNextPart(account, key);
     }
 
     /** Takes an order that has ended off the book. */

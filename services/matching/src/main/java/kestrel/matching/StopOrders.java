@@ -6,7 +6,6 @@ import kestrel.protocol.Action;
 import kestrel.protocol.Decoder;
 import kestrel.protocol.Detail;
 import kestrel.protocol.Encoder;
-import kestrel.protocol.OrderField;
 import kestrel.protocol.OrderState;
 import kestrel.protocol.Outcome;
 import kestrel.protocol.Pair;
@@ -128,7 +127,8 @@ final class StopOrders {
             return Outcome.TOO_LATE;
         } else if (order.market != (request.price == 0)
                 || order.trails() != request.trails()
-                || request.get(OrderField.STOP_LIMIT_PRICE) != 0) {
+                || request.conditions().stopLimitPrice() != 0
+                || request.displayLots() != 0) {
             return Outcome.WRONG_TYPE;
         }
         setReplaced(pair, request);

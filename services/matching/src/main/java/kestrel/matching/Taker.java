@@ -56,6 +56,7 @@ final class Taker {
     private final SweepPrefetch ahead;
     private final RestingOrder makers;
     private final Trade trade = new Trade();
+    private final HiddenParts hidden = new HiddenParts();
 
     // The order, and what it has left. They mean nothing between requests.
     private int traits;
@@ -287,7 +288,7 @@ final class Taker {
                 }
                 continue;
             }
-            lots = Math.min(lots, maker.tradableLots());
+            lots = Math.min(lots, Math.min(maker.tradableLots(), maker.shownLots()));
             // A new order trades at most once with all the money that there is, and that fits.
             if (request.action == Action.REPLACE || entersAgain(request)) {
                 lots = Math.min(lots, lotsBeforeOverflow(request, maker.price));
@@ -364,8 +365,13 @@ final class Taker {
         int order = books.add(
                 request.account, request.order(), pair.id(), request.side, limit, request.quantity, openLots, traits);
         books.setTerms(order, traits, rates, firm);
-        publicIds.set(order, PublicIds.ofOrder(pairs.lastPairSeq(pair.id())));
-        results.resting(openLots, beginResting(pair, request));
+        if (Traits.has(traits, Traits.ICEBERG)) {
+            extras.icebergs.showNextPart(request.account, request.order());
+        }
+        long pairSeq = pairs.lastPairSeq(pair.id());
+        long publicId = publicIds.ofNewPlace(pair, pairSeq, PublicIds.ofOrder(pairSeq));
+        publicIds.set(order, publicId);
+        results.restingAs(openLots, beginResting(pair, request), publicId == PublicIds.ofOrder(pairSeq) ? 0 : publicId);
         return order;
     }
 
@@ -439,6 +445,7 @@ final class Taker {
         boolean keepsSavings = request.market || Traits.has(traits, Traits.OCO);
         trade.takerReleased = keepsSavings ? 0 : pair.paid(side, request.price, lots) - paid;
         trade.makerReleased = maker.has(Traits.OCO) ? maker.releasedBy(pair, trade) : 0;
+        trade.nextPartId = maker.usesUpItsPart(lots) ? publicIds.countOut(pair, pairs.lastPairSeq(pair.id())) : 0;
         openLots -= lots;
         lockedUnits -= paid + trade.takerReleased;
         Invariant.check(lockedUnits >= 0, "an order's lock pays for its fills");
@@ -470,6 +477,9 @@ final class Taker {
             results.makerState(maker.read(maker.slot).describe());
             results.done(Subject.MAKER, side.opposite(), Outcome.OVERFLOW, maker.lock(pair));
             maker.discard();
+        } else if (trade.nextPartId != 0) {
+            maker.showNextPart();
+            publicIds.set(maker.slot, trade.nextPartId);
         }
         if (trade.makerIsLevel) {
             protection.onFill(trade.makerAccount, pair, trade, nowMicros, !isFok(request));
@@ -582,6 +592,7 @@ final class Taker {
         boolean passOwn = Traits.selfTrade(traits) == SelfTrade.CANCEL_MAKER;
         long missing = openLots;
         long firstPrice = 0;
+        hidden.clear();
         trades = 0;
         ownOrders = 0;
         int maker = books.lots(pair.id(), side.opposite()) < missing ? NONE : books.first(pair.id(), side.opposite());
@@ -594,15 +605,26 @@ final class Taker {
                 break;
             }
             firstPrice = firstPrice != 0 || own ? firstPrice : books.price(maker);
-            if (trades + ownOrders == mostVisits || mayExpireFirst(maker) || !countMaker(own)) {
+            if (!mayVisit(maker, own, mostVisits)) {
                 return Outcome.WORK_LIMIT;
             }
-            missing -= own ? 0 : makers.read(maker).tradableLots();
+            missing -= own ? 0 : hidden.add(makers.read(maker), makers.tradableLots());
+            while (missing > 0 && !hidden.isEmpty() && books.next(maker) == NONE) {
+                budget.spend(1);
+                if (!mayVisit(hidden.nextOrder(), false, mostVisits)) {
+                    return Outcome.WORK_LIMIT;
+                }
+                missing -= hidden.take();
+            }
             if (missing <= 0) {
                 return Outcome.FILLED;
             }
         }
         return Outcome.NOT_FILLABLE;
+    }
+
+    private boolean mayVisit(int maker, boolean own, int mostVisits) {
+        return trades + ownOrders != mostVisits && !mayExpireFirst(maker) && countMaker(own);
     }
 
     /** Whether a {@code fok} would meet this maker only in a later piece, whose time nobody knows yet. */

@@ -17,6 +17,9 @@ final class Traits {
     /** It is an {@code oco} that has not been triggered, and so is in {@link WaitingStops} too. It is always tracked. */
     static final int OCO = 64;
 
+    /** It is in {@link Icebergs}, and always tracked. */
+    static final int ICEBERG = 128;
+
     // It is in OrderTerms.
     static final int FEE_CLASS = 1 << 8;
     static final int FIRM = 1 << 9;
@@ -36,6 +39,7 @@ final class Traits {
         return traits
                 | ofTerms(order)
                 | (order.isTracked() ? TRACKED : 0)
+                | (order.displayLots() != 0 ? ICEBERG : 0)
                 | (order.isOco() && !order.isTriggered() ? OCO : 0)
                 | (order.expiresAt() != 0 && !order.expiresByTimer ? EXPIRES : 0)
                 | order.selfTrade().ordinal() << SELF_TRADE_SHIFT;

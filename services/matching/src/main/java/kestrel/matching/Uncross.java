@@ -23,6 +23,7 @@ final class Uncross {
     private final RestingOrder earlierOrder;
     private final RestingOrder laterOrder;
     private final MakerProtection protection;
+    private final PlaceNames publicIds;
     private final WorkBudget budget;
     private final ResultWriter results;
     private final TradeExtract forSettlement;
@@ -34,6 +35,7 @@ final class Uncross {
             Books books,
             RestingOrder resting,
             MakerProtection protection,
+            PlaceNames publicIds,
             WorkBudget budget,
             ResultWriter results,
             TradeExtract forSettlement) {
@@ -42,6 +44,7 @@ final class Uncross {
         earlierOrder = resting.another();
         laterOrder = resting.another();
         this.protection = protection;
+        this.publicIds = publicIds;
         this.budget = budget;
         this.results = results;
         this.forSettlement = forSettlement;
@@ -89,6 +92,11 @@ final class Uncross {
         trade.charge(pair, pair.paid(side, trade.price, lots), pair.received(side, trade.price, lots));
         trade.makerReleased = maker.releasedBy(pair, trade);
         trade.takerReleased = taker.releasedBy(pair, trade);
+        RestingOrder larger = maker.open > lots ? maker : taker;
+        boolean showsNextPart =
+                larger.usesUpItsPart(lots) && staysAfterLastTrade(larger, maker.open > lots ? taker : maker);
+        trade.nextPartId = showsNextPart ? publicIds.countOut(pair, pairs.lastPairSeq(pair.id())) : 0;
+        trade.nextPartIsTakers = showsNextPart && taker.open > lots;
         trade.totals.set(maker.filledAfter(lots), maker.count(trade), taker.filledAfter(lots), taker.count(trade));
         OrderState takerState = taker.describeAfter(lots);
         OrderState makerState = maker.describeAfter(lots);
@@ -103,6 +111,10 @@ final class Uncross {
             writeStates(takerState, null);
             results.done(Subject.REQUEST, side, Outcome.FILLED, 0);
         }
+        if (showsNextPart) {
+            larger.showNextPart();
+            publicIds.set(larger.slot, trade.nextPartId);
+        }
         // Pulls come in the order in which their fills are reported.
         if (trade.takerIsLevel) {
             protection.onFill(later.account, pair, trade, trade.uncrossMicros, false);
@@ -110,6 +122,14 @@ final class Uncross {
         if (trade.makerIsLevel) {
             protection.onFill(trade.makerAccount, pair, trade, trade.uncrossMicros, false);
         }
+    }
+
+    /** An iceberg keeps its place until the uncross ends. One that has no room left for its value then ends there instead. */
+    private boolean staysAfterLastTrade(RestingOrder iceberg, RestingOrder filled) {
+        int next = books.behind(filled.slot);
+        long value = OrderState.addValue(iceberg.filledValue(), trade.price, trade.quantity);
+        return (next == NONE || PriceLimits.isBeyond(iceberg.side(), books.price(next), trade.price))
+                && OrderState.lotsBeforeOverflow(value, iceberg.price) > 0;
     }
 
     private void writeStates(@Nullable OrderState taker, @Nullable OrderState maker) {

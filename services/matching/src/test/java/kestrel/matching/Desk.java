@@ -178,7 +178,8 @@ final class Desk {
     private static String describe(Trade trade) {
         String fees = trade.makerFee + trade.takerFee == 0 ? "" : " fees " + trade.makerFee + "/" + trade.takerFee;
         return trade.quantity + "@" + trade.price + " with #" + trade.makerOrder + fees + frees(trade.takerReleased)
-                + (trade.makerReleased != 0 ? " and saves it " + trade.makerReleased : "");
+                + (trade.makerReleased != 0 ? " and saves it " + trade.makerReleased : "")
+                + (trade.nextPartId == 0 ? "" : " shows " + trade.nextPartId);
     }
 
     private static String describe(OrderState state) {

@@ -30,8 +30,8 @@ class PriceSearchTest {
 
     @Test
     void theWidestRangeOfTicksHasAMiddle() {
-        levels.add(0, Side.BUY, Long.MAX_VALUE, 1, 1);
-        levels.add(0, Side.SELL, 1, 1, 1);
+        levels.add(0, Side.BUY, Long.MAX_VALUE, 1, 0, 1);
+        levels.add(0, Side.SELL, 1, 1, 0, 1);
         assertThat(levels.searchPrice(0, 0).indication()).isEqualTo(new Indication(1L << 62, 1, 0));
     }
 
@@ -40,7 +40,7 @@ class PriceSearchTest {
         for (int left = random.nextInt(6); left > 0; left--) {
             long lots = 1L + random.nextInt(3);
             orders.add(new OpenOrder(1, 1, pair, side, 1L + random.nextInt(10), lots, lots, false, Conditions.NONE, 0));
-            levels.add(pair, side, orders.getLast().price(), lots, 1);
+            levels.add(pair, side, orders.getLast().price(), lots, 0, 1);
         }
         return orders;
     }

@@ -136,6 +136,11 @@ final class RandomFlow {
             order.limit(account, ++lastId, pair.id(), side, tif, price(isStop ? side.opposite() : side), quantity());
             order.locked = pair.paid(side, order.price, order.quantity);
         }
+        if (!isStop && !order.market && random.nextInt(40) == 0) {
+            // Enough for the parts of one request to outnumber its ids.
+            order.quantity = random.nextLong(100, 500);
+            order.locked = pair.paid(side, order.price, order.quantity);
+        }
         if (isStop && order.market && side == Side.BUY) {
             order.maxSpend = ++order.locked;
         }
@@ -145,6 +150,8 @@ final class RandomFlow {
         }
         if (!isStop && order.tif == TimeInForce.GTC && random.nextInt(stopsOneIn) == 0) {
             makeOco(order, pair);
+        } else if (!isStop && order.tif.canRest() && random.nextInt(stopsOneIn) == 0) {
+            order.withDisplay(1L + random.nextInt(3));
         }
         if (isStop && order.market && random.nextBoolean()) {
             placed.add(withTrail(order));
@@ -224,6 +231,9 @@ final class RandomFlow {
         }
         if (!replace.trails() && random.nextInt(target.conditions().stopLimitPrice() != 0 ? 3 : 40) == 0) {
             replace.withStopLimit(price(target.side.opposite()));
+        }
+        if (!replace.hasConditions() && random.nextInt(target.displayLots() != 0 ? 3 : 40) == 0) {
+            replace.with(Conditions.ofIceberg(1L + random.nextInt(3)));
         }
         replace.side = target.side;
         Pair terms = Stream.concat(pairs.stream(), ended.stream())

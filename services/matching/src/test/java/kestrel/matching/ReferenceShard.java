@@ -62,7 +62,9 @@ final class ReferenceShard {
         final TimeInForce tif;
         final boolean market;
         /** If so, each of its events has its state. */
-        final boolean cameAsOco;
+        final boolean isTracked;
+
+        final long displayLots;
 
         final SelfTrade selfTrade;
         final long rates;
@@ -91,11 +93,17 @@ final class ReferenceShard {
         /** The part of its lock that a market buy may not spend. */
         long spare;
 
+        /** Of an iceberg: what is left of its part. */
+        long part;
+
         Order(Request request) {
-            cameAsOco = request.isOco();
+            isTracked = request.isTracked();
+            displayLots = request.displayLots();
             filled = request.get(OrderField.FILLED_LOTS);
             value = request.get(OrderField.FILLED_VALUE);
-            spare = cameAsOco && request.market && request.side == Side.BUY ? request.locked - request.maxSpend : 0;
+            spare = request.isOco() && request.market && request.side == Side.BUY
+                    ? request.locked - request.maxSpend
+                    : 0;
             account = request.account;
             id = request.clientOrderId;
             pair = request.pair;
@@ -111,7 +119,11 @@ final class ReferenceShard {
         }
 
         Conditions conditions() {
-            return stop == null ? Conditions.NONE : stop.conditions();
+            return stop == null ? Conditions.ofIceberg(displayLots) : stop.conditions();
+        }
+
+        long shown() {
+            return displayLots == 0 ? open() : Math.min(part, open());
         }
 
         OrderState state() {
@@ -180,6 +192,11 @@ final class ReferenceShard {
     private final Map<Owner, Guard> guards = new HashMap<>();
     /** Those that the request or uncross at hand has caused. */
     private final List<LadderChange> pulls = new ArrayList<>();
+
+    private record CountedId(int origin, long pairSeq, long id) {}
+
+    /** The public ids that no request's number gives. */
+    private final List<CountedId> countedIds = new ArrayList<>();
 
     private long nowMicros;
     private boolean tripped;
@@ -326,7 +343,7 @@ final class ReferenceShard {
         if (request.action == Action.NEW && ended != null) {
             if (request.isStop()) {
                 describeStop(request);
-            } else if (request.isOco()) {
+            } else if (request.isTracked()) {
                 out.orderState(OrderState.ofNew(request));
             }
             out.done(Subject.REQUEST, request.side, ended, request.locked);
@@ -374,7 +391,7 @@ final class ReferenceShard {
 
     private Outcome amend(Order order, Request request) {
         Outcome outcome = request.action == Action.CANCEL ? cancel(order) : replace(order, request);
-        if (order.cameAsOco) {
+        if (order.isTracked) {
             out.orderState(order.state());
         }
         return outcome;
@@ -443,7 +460,8 @@ final class ReferenceShard {
     private Outcome replaceStop(Request stop, Request request) {
         if (stop.market != (request.price == 0)
                 || stop.trails() != request.trails()
-                || request.conditions().stopLimitPrice() != 0) {
+                || request.conditions().stopLimitPrice() != 0
+                || request.displayLots() != 0) {
             return Outcome.WRONG_TYPE;
         }
         Conditions trigger = request.isStop() ? request.conditions() : stop.conditions();
@@ -564,6 +582,7 @@ final class ReferenceShard {
         Conditions before = order.conditions();
         if ((request.isStop() && !before.isOco())
                 || request.price == 0
+                || (request.displayLots() != 0 && request.displayLots() != order.displayLots)
                 || (request.conditions().stopLimitPrice() != 0 && before.stopLimitPrice() == 0)) {
             return Outcome.WRONG_TYPE;
         }
@@ -578,6 +597,9 @@ final class ReferenceShard {
                 && after.isOco()
                 && Long.compare(after.stopPrice(), request.price) != (order.side == Side.BUY ? 1 : -1)) {
             return Outcome.BAD_PRICE;
+        }
+        if (changes && order.displayLots != 0 && request.quantity > 1000 * order.displayLots) {
+            return Outcome.BAD_QUANTITY;
         }
         if (open > 0 && need(order, request.price, open, after) > order.locked + request.locked) {
             return Outcome.SHORT_LOCK;
@@ -630,7 +652,10 @@ final class ReferenceShard {
                     || trips(order.pair, maker.price, prices)) {
                 break;
             }
-            reachable += maker.lotsThatFit(maker.price);
+            // Hidden lots go to the back of their price, and so behind an order of its own that stops it.
+            boolean isBlocked = order.selfTrade != SelfTrade.CANCEL_MAKER
+                    && makers.stream().anyMatch(other -> other.price == maker.price && order.isOwn(other));
+            reachable += Math.min(maker.lotsThatFit(maker.price), isBlocked ? maker.shown() : maker.open());
             prices.add(maker.price);
         }
         if (order.tif == TimeInForce.POST_ONLY && !makers.isEmpty()) {
@@ -647,7 +672,7 @@ final class ReferenceShard {
         }
         for (Order maker = firstLeft(makers); maker != null; maker = firstLeft(makers)) {
             long affordable = (order.locked - order.spare) / terms(order).paid(order.side, maker.price, 1);
-            long lots = Math.min(Math.min(order.open(), maker.open()), affordable);
+            long lots = Math.min(Math.min(order.open(), maker.shown()), affordable);
             if (lots > 0 && isOutsideCollar(order, maker.price, last)) {
                 end(order, subject, Outcome.PRICE_COLLAR);
                 return;
@@ -673,7 +698,8 @@ final class ReferenceShard {
                         maker,
                         Math.min(lots, Math.min(order.lotsThatFit(maker.price), maker.lotsThatFit(maker.price))),
                         maker.price,
-                        false);
+                        false,
+                        true);
             }
         }
         if (order.open() == 0 || (order.total == 0 && order.filled > 0 && cannotPayForMore(order))) {
@@ -700,7 +726,13 @@ final class ReferenceShard {
     }
 
     private @Nullable Order firstLeft(List<Order> makers) {
-        return makers.stream().filter(resting::contains).findFirst().orElse(null);
+        Order first = makers.stream().filter(resting::contains).findFirst().orElse(null);
+        return first == null
+                ? null
+                : side(first.pair, first.side).stream()
+                        .filter(makers::contains)
+                        .findFirst()
+                        .orElseThrow();
     }
 
     private void rest(Order order, Subject subject) {
@@ -708,6 +740,7 @@ final class ReferenceShard {
             end(order, subject, Outcome.OVERFLOW);
         } else {
             resting.add(order);
+            order.part = order.displayLots;
             reportResting(order);
         }
     }
@@ -785,7 +818,7 @@ final class ReferenceShard {
             Order ask = side(pair, Side.SELL).getFirst();
             boolean bidIsEarlier = resting.indexOf(bid) < resting.indexOf(ask);
             long lots = Math.min(left, Math.min(bid.open(), ask.open()));
-            trade(bidIsEarlier ? ask : bid, bidIsEarlier ? bid : ask, lots, terms.price(), true);
+            trade(bidIsEarlier ? ask : bid, bidIsEarlier ? bid : ask, lots, terms.price(), true, lots == left);
             left -= lots;
         }
         reportPulls();
@@ -856,7 +889,7 @@ final class ReferenceShard {
         return terms(pair).protection().breaker();
     }
 
-    private void trade(Order taker, Order maker, long lots, long price, boolean inUncross) {
+    private void trade(Order taker, Order maker, long lots, long price, boolean inUncross, boolean mayShowMore) {
         Pair pair = terms(taker);
         long base = lots * pair.lotUnits();
         long quote = lots * price * pair.tickLotUnits();
@@ -888,6 +921,20 @@ final class ReferenceShard {
             order.filled += lots;
             order.value += lots * price;
         }
+        for (Order order : inUncross ? List.of(maker, taker) : List.of(maker)) {
+            order.part = Math.max(0, order.part - lots);
+            if (mayShowMore
+                    && order.open() > 0
+                    && order.shown() == 0
+                    && (!inUncross || order.lotsThatFit(order.price) > 0)) {
+                resting.remove(order);
+                resting.add(order);
+                order.part = order.displayLots;
+                order.publicId = countOutId(order.pair);
+                trade.nextPartId = order.publicId;
+                trade.nextPartIsTakers = order.equals(taker);
+            }
+        }
         if (maker.stop != null) {
             trade.makerReleased =
                     maker.locked - (buys ? base : quote) - need(maker, maker.price, maker.open(), maker.conditions());
@@ -896,10 +943,10 @@ final class ReferenceShard {
             trade.takerReleased =
                     taker.locked - (buys ? quote : base) - need(taker, taker.price, taker.open(), taker.conditions());
         }
-        if (taker.cameAsOco) {
+        if (taker.isTracked) {
             out.orderState(taker.state());
         }
-        if (maker.cameAsOco) {
+        if (maker.isTracked) {
             out.makerState(maker.state());
         }
         trade.totals.set(maker.filled, maker.value, taker.filled, taker.value);
@@ -1008,6 +1055,7 @@ final class ReferenceShard {
         level.locked = terms(level).paid(terms.side, terms.price, lots);
         change.release(terms.side, -level.locked);
         if (kept == null) {
+            level.publicId = isUsualIdTaken(level.pair) ? countOutId(level.pair) : 0;
             resting.add(level);
         }
     }
@@ -1183,23 +1231,43 @@ final class ReferenceShard {
                 .toList();
     }
 
+    private boolean isUsualIdTaken(int pair) {
+        long pairSeq = lastPairSeq(pair);
+        return countedIds.stream()
+                .anyMatch(id -> id.origin == terms(pair).origin() && id.pairSeq < pairSeq && id.id >= 100 * pairSeq);
+    }
+
+    private long countOutId(int pair) {
+        int origin = terms(pair).origin();
+        long last = countedIds.stream()
+                .filter(id -> id.origin == origin)
+                .mapToLong(CountedId::id)
+                .max()
+                .orElse(0);
+        countedIds.add(new CountedId(origin, lastPairSeq(pair), Math.max(last, 100 * lastPairSeq(pair)) + 1));
+        return countedIds.getLast().id;
+    }
+
     private void reportResting(Order order) {
         long needed = need(order, order.price, order.open(), order.conditions());
         describeIfTraded(order);
+        if (order.publicId == 0 && isUsualIdTaken(order.pair)) {
+            order.publicId = countOutId(order.pair);
+        }
         if (order.publicId == 0) {
             order.publicId = 100 * lastPairSeq(order.pair);
             out.resting(order.open(), order.locked - needed);
         } else {
-            out.stillResting(order.open(), order.locked - needed, order.publicId);
+            out.restingAs(order.open(), order.locked - needed, order.publicId);
         }
         order.locked = needed;
     }
 
     private void end(Order order, Subject subject, Outcome outcome) {
         leave(order);
-        if (subject == Subject.MAKER && order.cameAsOco) {
+        if (subject == Subject.MAKER && order.isTracked) {
             out.makerState(order.state());
-        } else if (outcome != Outcome.FILLED || order.cameAsOco) {
+        } else if (outcome != Outcome.FILLED || order.isTracked) {
             describeIfTraded(order);
         }
         out.done(subject, order.side, outcome, order.locked);
@@ -1213,7 +1281,7 @@ final class ReferenceShard {
     }
 
     private void describeIfTraded(Order order) {
-        if (order.filled > 0 || order.cameAsOco) {
+        if (order.filled > 0 || order.isTracked) {
             out.orderState(order.state());
         }
     }

@@ -1,5 +1,6 @@
 package kestrel.checker;
 
+import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
@@ -61,10 +62,14 @@ final class Book {
         long expiresAt;
         OrderTerms terms = OrderTerms.NONE;
 
+        /** Zero unless it is an iceberg. */
+        long displayLots;
+
         /** Ticks times lots, over all its fills. */
         long filledValue;
 
         void set(Origin other) {
+            displayLots = other.displayLots;
             filledValue = other.filledValue;
             selfTrade = other.selfTrade;
             firstSend = other.firstSend;
@@ -75,6 +80,7 @@ final class Book {
         }
 
         void set(Request order) {
+            displayLots = order.displayLots;
             filledValue = 0;
             terms = order.terms;
             selfTrade = order.selfTrade;
@@ -90,6 +96,13 @@ final class Book {
     private final Levels asks = new Levels();
     /** By row, of the orders that have any. */
     private final Int2ObjectHashMap<OrderTerms> terms = new Int2ObjectHashMap<>();
+
+    private record Iceberg(long displayLots, long shown) {}
+
+    /** What an iceberg would have left after the part that a {@code fok} has counted. */
+    private record Hidden(int order, long lots) {}
+
+    private final Int2ObjectHashMap<Iceberg> icebergs = new Int2ObjectHashMap<>();
 
     private long arrivals;
 
@@ -161,6 +174,7 @@ final class Book {
         Work work = new Work();
         long wanted = quantity;
         long sweptFrom = 0;
+        ArrayDeque<Hidden> behind = new ArrayDeque<>();
         for (int level = levels.size - 1; level >= 0; level--) {
             int order = levels.oldest[level];
             do {
@@ -173,14 +187,60 @@ final class Book {
                     return holds(levels, quantity) ? Outcome.WORK_LIMIT : Outcome.NOT_FILLABLE;
                 }
                 sweptFrom = own || sweptFrom != 0 ? sweptFrom : price(order);
-                wanted -= own ? 0 : tradable(order);
+                wanted -= own ? 0 : countPart(new Hidden(order, tradable(order)), shown(order), behind);
                 if (wanted <= 0) {
                     return Outcome.FILLED;
                 }
                 order = next(order);
             } while (order != levels.oldest[level]);
+            for (Hidden next; (next = behind.poll()) != null; ) {
+                if ((work.met() >= piece && expiresAt(next.order) != 0) || !work.allows(false)) {
+                    return holds(levels, quantity) ? Outcome.WORK_LIMIT : Outcome.NOT_FILLABLE;
+                }
+                wanted -= countPart(next, displayLots(next.order), behind);
+                if (wanted <= 0) {
+                    return Outcome.FILLED;
+                }
+            }
         }
         return Outcome.NOT_FILLABLE;
+    }
+
+    /** Returns the lots of one part, and puts the rest at the back. */
+    private static long countPart(Hidden all, long part, ArrayDeque<Hidden> behind) {
+        if (all.lots > part) {
+            behind.add(new Hidden(all.order, all.lots - part));
+        }
+        return Math.min(all.lots, part);
+    }
+
+    long displayLots(int order) {
+        Iceberg iceberg = icebergs.get(order);
+        return iceberg == null ? 0 : iceberg.displayLots;
+    }
+
+    /** A replace that lowers the total takes from the hidden part first. */
+    long shown(int order) {
+        Iceberg iceberg = icebergs.get(order);
+        return iceberg == null ? open(order) : Math.min(iceberg.shown, open(order));
+    }
+
+    /** A fill takes from the shown part first. */
+    void useShown(int order, long lots) {
+        Iceberg iceberg = icebergs.get(order);
+        if (iceberg != null) {
+            icebergs.put(order, new Iceberg(iceberg.displayLots, Math.max(0, iceberg.shown - lots)));
+        }
+    }
+
+    /** For the first order of its side. If its shown part has traded, the next goes to the back of its price. */
+    void showNextPartIfDue(int order) {
+        if (shown(order) == 0) {
+            icebergs.put(order, new Iceberg(displayLots(order), displayLots(order)));
+            Levels levels = levelsOf(order);
+            levels.oldest[levels.size - 1] = next(order);
+            orders.set(order, ARRIVAL, ++arrivals);
+        }
     }
 
     private boolean holds(Levels levels, long quantity) {
@@ -212,6 +272,9 @@ final class Book {
         orders.set(order, EXPIRES_AT, origin.expiresAt);
         orders.set(order, ARRIVAL, ++arrivals);
         orders.set(order, FILLED_VALUE, origin.filledValue);
+        if (origin.displayLots != 0) {
+            icebergs.put(order, new Iceberg(origin.displayLots, origin.displayLots));
+        }
         if (!origin.terms.equals(OrderTerms.NONE)) {
             terms.put(order, origin.terms);
         }
@@ -246,6 +309,7 @@ final class Book {
             places(order).forEach(byAccount::remove);
         }
         terms.remove(order);
+        icebergs.remove(order);
         Levels levels = levelsOf(order);
         int level = Arrays.binarySearch(levels.ranks, 0, levels.size, rank(order));
         int next = next(order);
@@ -313,6 +377,7 @@ final class Book {
         into.sentTick = sentTick(order);
         into.expiresAt = expiresAt(order);
         into.terms = terms(order);
+        into.displayLots = displayLots(order);
         into.filledValue = orders.get(order, FILLED_VALUE);
     }
 

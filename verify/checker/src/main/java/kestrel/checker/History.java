@@ -37,6 +37,9 @@ public interface History {
     /** Gives the next market order or replace a trail, in ticks or in basis points. The other is zero. */
     void nextTrails(long ticks, long bps);
 
+    /** Gives the next limit order or replace a display quantity, unless it is zero. */
+    void nextShows(long lots);
+
     /** The stop's events as it enters the book follow, under this number. */
     void triggered(long account, long id, int pair, long pairSeq);
 

@@ -24,5 +24,7 @@ public enum Outcome {
     /** The listing that it was made for has been relisted or delisted. */
     PAIR_ENDED,
     /** Of a replace that would leave an {@code oco} with its prices out of order. */
-    BAD_PRICE
+    BAD_PRICE,
+    /** Of a replace that would have an iceberg show less than a thousandth. */
+    BAD_QUANTITY
 }

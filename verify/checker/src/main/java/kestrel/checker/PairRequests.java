@@ -448,6 +448,7 @@ final class PairRequests {
                 || event.outcome == Outcome.TOO_LATE
                 || event.outcome == Outcome.WRONG_TYPE
                 || event.outcome == Outcome.BAD_PRICE
+                || event.outcome == Outcome.BAD_QUANTITY
                 || event.outcome == Outcome.SHORT_LOCK;
     }
 

@@ -178,6 +178,7 @@ final class PairStage implements Sink {
         request.stopPrice = request.action == Action.QUOTE ? 0 : Header.optional(words, at, Header.STOP_PRICE);
         request.trail = request.action == Action.QUOTE ? 0 : Header.optional(words, at, Header.TRAIL);
         request.trailBps = request.action == Action.QUOTE ? 0 : Header.optional(words, at, Header.TRAIL + 1);
+        request.displayLots = request.action == Action.QUOTE ? 0 : Header.optional(words, at, Header.DISPLAY);
         boolean hasOcoTerms = request.action != Action.QUOTE && Header.length(words[at]) == Header.OCO + 2;
         request.isOco = hasOcoTerms && request.action != Action.REPLACE;
         request.stopLimitPrice = hasOcoTerms ? words[at + Header.OCO] : 0;

@@ -27,6 +27,7 @@ final class Request {
     long ocoMaxSpend;
     long trail;
     long trailBps;
+    long displayLots;
     boolean once;
     boolean isRetry;
     boolean isMarkedByApi;
@@ -123,7 +124,8 @@ final class Request {
             default -> action + " " + side + " " + quantity + " at " + price;
         };
         return "account " + account + " request " + id + " (" + terms + (stopPrice == 0 ? "" : ", from " + stopPrice)
-                + (isOco ? ", oco" : "") + (trails() ? ", trailing by " + trail + " or " + trailBps + " bps" : "")
+                + (isOco ? ", oco" : "") + (displayLots == 0 ? "" : ", showing " + displayLots)
+                + (trails() ? ", trailing by " + trail + " or " + trailBps + " bps" : "")
                 + (stopLimitPrice == 0 ? "" : ", then at " + stopLimitPrice) + ")";
     }
 }

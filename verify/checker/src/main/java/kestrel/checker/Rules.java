@@ -59,6 +59,11 @@ final class Rules {
             overflows.beforeUncross(change);
             trading.uncross(change, step);
             overflows.afterUncross(change);
+            for (Side taker : Side.values()) {
+                if (book.bestFor(taker) != Table.NONE) {
+                    book.showNextPartIfDue(book.bestFor(taker));
+                }
+            }
             followsUncross = true;
         } else if (step.phase() == Phase.REFERENCE) {
             recent.refer(step.price());
@@ -243,6 +248,10 @@ final class Rules {
             expect.violation(Promise.LOCKS, order, "locked " + order.locked + " where the rules give " + lock);
         }
         effect.locked = lock == 0 ? Math.max(0, order.locked) : lock;
+        if (order.displayLots != 0
+                && (!order.action.mayRest() || order.hasTrigger() || !showsEnough(order.displayLots, order.quantity))) {
+            expect.violation(Promise.TRADING_RULES, order, "was accepted with terms that no iceberg may have");
+        }
         effect.isOrder = true;
         origin.set(order);
         workspace.judgeTerms(pair, order);
@@ -305,7 +314,7 @@ final class Rules {
         boolean isOtherType = (oco == null || stop == null)
                 ? request.hasTrigger() || request.stopLimitPrice != 0
                 : request.price == 0 || (oco.stopLimitPrice == 0 && request.stopLimitPrice != 0);
-        if (isOtherType) {
+        if (isOtherType || (request.displayLots != 0 && request.displayLots != book.displayLots(order))) {
             book.touch(order);
             return Outcome.WRONG_TYPE;
         }
@@ -335,6 +344,9 @@ final class Rules {
         boolean shrinks = request.price == book.price(order) && request.quantity <= book.total(order);
         if (!shrinks && request.outcome == Outcome.STALE) {
             return Outcome.STALE;
+        }
+        if (!showsEnough(book.displayLots(order), request.quantity)) {
+            return Outcome.BAD_QUANTITY;
         }
         // Either reason is accepted when both hold.
         if (needed - held > effect.locked && !(crosses && request.outcome == Outcome.WOULD_CROSS)) {
@@ -404,6 +416,11 @@ final class Rules {
         }
     }
 
+    /** An iceberg shows at least a thousandth of its quantity. */
+    private static boolean showsEnough(long displayLots, long quantity) {
+        return displayLots == 0 || displayLots >= Math.ceilDiv(quantity, 1000);
+    }
+
     private void judgeLock(Request replace, boolean touched, long held, long whole) {
         if (touched ? effect.locked > whole : effect.locked != Math.max(0, whole - held)) {
             expect.violation(
@@ -445,7 +462,8 @@ final class Rules {
         effect.released = effect.locked;
         if ((stop.action == Action.MARKET) != (request.price == 0)
                 || stop.trails() != request.trails()
-                || request.stopLimitPrice != 0) {
+                || request.stopLimitPrice != 0
+                || request.displayLots != 0) {
             return Outcome.WRONG_TYPE;
         }
         long held = stop.lock(pair);

@@ -93,7 +93,7 @@ final class TradeRules {
         long open = quantity;
         while (open > 0 && crosses(side, limit)) {
             int maker = book.bestFor(side);
-            long lots = Math.min(open, book.open(maker));
+            long lots = Math.min(open, book.shown(maker));
             if (action == Action.MARKET && side == Side.BUY) {
                 lots = Math.min(lots, (held - effect.paid) / pair.quotePerTickLot() / book.price(maker));
                 if (lots == 0) {
@@ -286,6 +286,8 @@ final class TradeRules {
         fillResting(request, maker, Event.Kind.MAKER_FILL, price, lots, makerFee - rebate, venueMicros);
         if (stays && book.tradable(maker) == 0) {
             expect.takeOff(request, maker, releaseOfOther(request, maker), Outcome.OVERFLOW);
+        } else if (stays) {
+            book.showNextPartIfDue(maker);
         }
     }
 
@@ -379,6 +381,7 @@ final class TradeRules {
         } else {
             book.resize(order, book.total(order), book.open(order) - lots);
             book.addValue(order, price, lots);
+            book.useShown(order, lots);
         }
     }
 

@@ -52,6 +52,7 @@ class RandomHistoriesTest {
                                 Outcome.WOULD_TRIGGER,
                                 Outcome.WRONG_TYPE,
                                 Outcome.BAD_PRICE,
+                                Outcome.BAD_QUANTITY,
                                 Outcome.OVERFLOW))
                         .stream()
                         .map(Outcome::name)

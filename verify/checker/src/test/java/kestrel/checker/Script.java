@@ -116,6 +116,10 @@ final class Script {
                 history.nextTrails(n(1), n(2));
                 play(line.split(" ", 4)[3], history);
             }
+            case "shows" -> {
+                history.nextShows(n(1));
+                play(line.split(" ", 3)[2], history);
+            }
             case "triggered" -> history.triggered(n(1), n(2), i(3), n(4));
             case "cancel" -> history.sentCancel(n(1), n(2), i(3), n(4));
             case "replace" -> history.sentReplace(n(1), n(2), i(3), n(4), n(5), n(6));

@@ -25,6 +25,8 @@ public enum Feature {
     OCO,
     /** Traders place and replace trailing stops. */
     TRAILS,
+    /** Traders place icebergs. */
+    ICEBERGS,
     /** Healthy leaders are deposed many times a second. */
     WRONG_ELECTIONS;
 

@@ -42,6 +42,7 @@ final class RequestMix {
     private final boolean quotes;
     private final boolean stops;
     private final boolean ocos;
+    private final boolean icebergs;
     private final boolean trails;
     private final boolean amounts;
     private final boolean limitsValue;
@@ -53,6 +54,7 @@ final class RequestMix {
         stops = controls.has(Feature.STOPS);
         ocos = controls.has(Feature.OCO);
         trails = controls.has(Feature.TRAILS);
+        icebergs = controls.has(Feature.ICEBERGS);
         amounts = controls.has(Feature.AMOUNTS);
         limitsValue = controls.has(Feature.TERMS);
         this.random = random;
@@ -72,6 +74,9 @@ final class RequestMix {
 
     Request next() {
         Request request = draw();
+        if (icebergs && request.isPriced() && random.nextInt(request.action == Action.NEW ? 3 : 10) == 0) {
+            return request.withDisplay(random.nextInt(1, 4));
+        }
         if (trails && request.isPriced() && random.nextInt(4) == 0) {
             return withTrail(request);
         }

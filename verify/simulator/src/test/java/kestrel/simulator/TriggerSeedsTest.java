@@ -21,8 +21,12 @@ class TriggerSeedsTest {
         Run.Trace trace = new Run.Trace(line -> entered.addAndGet(line.contains("< triggered") ? 1 : 0), true);
         List<Result> results = LongStream.rangeClosed(1, RUNS)
                 .parallel()
-                .mapToObj(seed ->
-                        Run.with(seed % 2 == 0 ? Set.of(kind) : Set.of(kind, Feature.AUCTIONS), seed, 0, false, trace))
+                .mapToObj(seed -> Run.with(
+                        seed % 2 == 0 ? Set.of(kind) : Set.of(kind, Feature.AUCTIONS, Feature.ICEBERGS),
+                        seed,
+                        0,
+                        false,
+                        trace))
                 .toList();
 
         assertThat(results).allSatisfy(result -> assertThat(result.failure()).isEmpty());

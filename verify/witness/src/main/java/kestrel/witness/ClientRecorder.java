@@ -106,6 +106,7 @@ public final class ClientRecorder {
             if (request.isPriced()) {
                 Conditions conditions = request.conditions();
                 history.nextHasStop(conditions.stopPrice());
+                history.nextShows(conditions.displayLots());
                 history.nextTrails(conditions.trail(), conditions.trailBps());
                 if (conditions.isOco() || conditions.stopLimitPrice() != 0) {
                     history.nextIsOco(conditions.stopLimitPrice(), conditions.maxSpend());

@@ -87,7 +87,7 @@ public final class Closing {
             state.openLevel(order.account(), order.clientOrderId(), order.pair(), level);
             return;
         }
-        if (!order.state().conditions().isNone()) {
+        if (order.state().conditions().trigger() != 0) {
             Level terms = new Level(Terms.of(order.side()), order.price(), order.quantity());
             state.openStop(
                     order.account(),

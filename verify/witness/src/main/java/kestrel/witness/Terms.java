@@ -104,6 +104,7 @@ public final class Terms {
             case BREAKER -> Outcome.BREAKER;
             case WOULD_TRIGGER -> Outcome.WOULD_TRIGGER;
             case BAD_PRICE -> Outcome.BAD_PRICE;
+            case BAD_QUANTITY -> Outcome.BAD_QUANTITY;
             case WRONG_TYPE -> Outcome.WRONG_TYPE;
             case OVERFLOW -> Outcome.OVERFLOW;
             case AUCTION -> Outcome.AUCTION;

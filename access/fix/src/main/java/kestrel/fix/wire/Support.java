@@ -32,6 +32,7 @@ public final class Support {
                     FIX44Tags.OrdType,
                     FIX44Tags.Price,
                     FIX44Tags.StopPx,
+                    FIX44Tags.MaxFloor,
                     FIX44Tags.PegOffsetValue,
                     FIX44Tags.PegOffsetType,
                     FIX44Tags.Currency,

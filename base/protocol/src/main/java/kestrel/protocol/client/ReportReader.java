@@ -100,6 +100,8 @@ public final class ReportReader {
                 makerAccount = in.varint();
                 makerOrder = in.varint();
                 makerTotal = in.varint();
+                publicId = keptId;
+                keptId = 0;
                 makerIsLevel = levelIsNext;
                 levelIsNext = false;
                 inUncross = (firstByte & ReportRecord.IN_UNCROSS) != 0;

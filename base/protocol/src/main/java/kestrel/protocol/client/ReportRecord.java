@@ -44,7 +44,7 @@ public enum ReportRecord {
      */
     static final int FIRM_DONE_KIND = 81;
 
-    /** The public id of the next resting order, which has kept its place. */
+    /** The public id of the next resting order, if its pair sequence number does not give it, or of the part that the next maker's fill shows. */
     static final int KEPT_PLACE_KIND = 82;
 
     /** As {@link #FIRM_DONE_KIND}, for a level. They would take a change to a ladder for one of the last request's account. */

@@ -60,7 +60,7 @@ public final class ReportWriter {
             later(new Encoder(2).u8(ReportRecord.DETAIL_KIND).code(result.detail));
         }
         if (kind == LaneRecord.RESTING && result.publicId != PublicIds.ofOrder(result.pairSeq)) {
-            later(scratch.clear().u8(ReportRecord.KEPT_PLACE_KIND).signed(result.publicId));
+            publicId(result.publicId);
         }
         // A state belongs to the very next record, so nothing may come between.
         OrderState state = result.states.requester;
@@ -122,6 +122,7 @@ public final class ReportWriter {
         }
         nameCause(result);
         markLevel(result.trade.makerIsLevel, result.trade.lastQuotes.maker);
+        publicId(result.trade.nextPartId);
         if (result.trade.rebate != 0) {
             later(scratch.clear().u8(ReportRecord.REBATE_KIND).varint(result.trade.rebate));
         }
@@ -153,6 +154,7 @@ public final class ReportWriter {
         markLevel(
                 maker ? trade.makerIsLevel : trade.takerIsLevel,
                 maker ? trade.lastQuotes.maker : trade.lastQuotes.taker);
+        publicId(trade.nextPartIdOf(maker));
         state(OrderState.OF_MAKER, after);
         int firstByte = ReportRecord.MAKER_FILL.firstByte(side) | ReportRecord.WITH_TOTAL | ReportRecord.IN_UNCROSS;
         fill(firstByte, trade, maker ? trade.makerFee : trade.takerFee);
@@ -181,6 +183,12 @@ public final class ReportWriter {
     public void cascade(CascadeMark mark) {
         highestPair = Math.max(highestPair, mark.pair());
         later(mark.write(scratch.clear().u8(ReportRecord.CASCADE_KIND)));
+    }
+
+    private void publicId(long id) {
+        if (id != 0) {
+            later(scratch.clear().u8(ReportRecord.KEPT_PLACE_KIND).signed(id));
+        }
     }
 
     private void markLevel(boolean isLevel, long lastQuote) {

@@ -75,7 +75,7 @@ public final class OrderChanges {
         int stake =
                 stakes.addOrder(request.account, row, state.pair(request.pair).shard());
         int order = orders.add(request, balance, stake, ticket, keyNumberOf(request));
-        if (request.isStop() || request.isOco()) {
+        if (request.hasConditions()) {
             state.conditions.add(order, request.conditions());
         }
         count(order, 1);

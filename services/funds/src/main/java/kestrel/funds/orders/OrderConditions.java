@@ -5,10 +5,11 @@ import static kestrel.state.RecordTable.NONE;
 import kestrel.protocol.Conditions;
 import kestrel.protocol.Pair;
 import kestrel.protocol.Request;
+import kestrel.state.LongArray;
 import kestrel.state.Memory;
 import kestrel.state.RecordTable;
 
-/** The {@link Conditions} of the {@link Orders} that have yet to be triggered. No other order ever looks here on its way. */
+/** The {@link Conditions} of the {@link Orders} that are icebergs, or have yet to be triggered. No other order ever looks here on its way. */
 public final class OrderConditions {
     // As the order was accepted, or as its shard last confirmed them.
     private static final int TRIGGER = 0;
@@ -16,19 +17,30 @@ public final class OrderConditions {
     private static final int STOP_LIMIT_PRICE = 2;
     private static final int MAX_SPEND = 3;
 
+    private static final int DISPLAY_LOTS = 4;
+
     /** As the last accepted replace would leave it. */
-    private static final int ASKED_STOP_LIMIT_PRICE = 4;
+    private static final int ASKED_STOP_LIMIT_PRICE = 5;
 
     private final Orders orders;
     private final RecordTable rows;
+    private final LongArray icebergs;
 
     public OrderConditions(Memory memory, Orders orders) {
         this.orders = orders;
         rows = memory.newTable(ASKED_STOP_LIMIT_PRICE + 1);
+        icebergs = memory.newArray();
+    }
+
+    public long icebergs() {
+        return icebergs.get(0);
     }
 
     public Conditions of(int order) {
         int row = find(order);
+        if (rows.get(row, DISPLAY_LOTS) != 0) {
+            return Conditions.ofIceberg(rows.get(row, DISPLAY_LOTS));
+        }
         return rows.get(row, IS_OCO) == 0
                 ? Conditions.ofStop(rows.get(row, TRIGGER))
                 : Conditions.ofOco(rows.get(row, TRIGGER), rows.get(row, STOP_LIMIT_PRICE), rows.get(row, MAX_SPEND));
@@ -40,6 +52,8 @@ public final class OrderConditions {
         rows.set(row, IS_OCO, conditions.isOco() ? 1 : 0);
         rows.set(row, STOP_LIMIT_PRICE, conditions.stopLimitPrice());
         rows.set(row, MAX_SPEND, conditions.maxSpend());
+        rows.set(row, DISPLAY_LOTS, conditions.displayLots());
+        icebergs.add(0, Long.signum(conditions.displayLots()));
     }
 
     /** As a replace has left them. With no {@link Conditions#trigger} the order has been triggered, and is an ordinary one with that limit. */
@@ -57,6 +71,7 @@ public final class OrderConditions {
     public void remove(int order) {
         int row = find(order);
         if (row != NONE) {
+            icebergs.add(0, -Long.signum(rows.get(row, DISPLAY_LOTS)));
             rows.remove(row);
         }
     }

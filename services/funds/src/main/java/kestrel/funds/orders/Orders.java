@@ -22,7 +22,7 @@ import kestrel.state.RecordTable;
 public final class Orders {
     /** The slots of the paid asset's balance (high half) and of its {@link Stakes} (low half). See {@link Lookahead#addSlotsNamedBy}. */
     private static final int SLOTS = 0;
-    /** From the high bit: its key's number (16 bits), the pair (16), whether it came as a stop or an {@code oco} (1), the number of replaces in flight, and the flags. */
+    /** From the high bit: its key's number (16 bits), the pair (16), whether it came with {@link Conditions} (1), the number of replaces in flight, and the flags. */
     private static final int KIND = 1;
     /** Its place among the requests that this partition has sent to the shard. */
     private static final int TICKET = 2;
@@ -103,7 +103,7 @@ public final class Orders {
             flags |= (request.isTracked() ? TRACKED : 0)
                     | (request.once() ? ONCE : 0)
                     | (request.expiresAt() != 0 ? EXPIRES : 0)
-                    | (request.isStop() || request.isOco() ? CAME_AS_STOP : 0);
+                    | (request.hasConditions() ? CAME_AS_STOP : 0);
         }
         int slot = orders.insert(request.account, request.clientOrderId);
         long row = orders.edit(slot);

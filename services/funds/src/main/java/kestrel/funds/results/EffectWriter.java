@@ -314,7 +314,7 @@ public final class EffectWriter implements FeedbackReducer {
 
     private void onResting() {
         OrderState order = results.states.requester;
-        if (order != null && !order.conditions().isNone() && results.request.action == Action.REPLACE) {
+        if (order != null && order.conditions().trigger() != 0 && results.request.action == Action.REPLACE) {
             onStop(
                     results.request,
                     order.conditions().trigger(),

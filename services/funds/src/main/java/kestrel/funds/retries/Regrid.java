@@ -36,6 +36,9 @@ final class Regrid {
             if (terms.trail() != 0) {
                 request.withTrail(ticks(terms.trail(), from, to));
             }
+            if (terms.displayLots() != 0) {
+                request.withDisplay(lots(terms.displayLots(), from, to));
+            }
             if (terms.stopLimitPrice() != 0) {
                 request.withStopLimit(ticks(terms.stopLimitPrice(), from, to));
             }

@@ -8,6 +8,7 @@ import kestrel.funds.Waiters;
 import kestrel.funds.orders.OrderConditions;
 import kestrel.funds.orders.Orders;
 import kestrel.funds.quotes.Ladders;
+import kestrel.protocol.Conditions;
 import kestrel.protocol.Ladder;
 import kestrel.protocol.Pair;
 import kestrel.protocol.Request;
@@ -134,14 +135,21 @@ final class DepthSample {
     private long sampleOrders() {
         int spacing = Math.ceilDiv(orders.slotLimit(), SAMPLES);
         for (int slot = firstSlot(spacing); slot < orders.slotLimit(); slot += spacing) {
-            if (orders.inUse(slot)
-                    && orders.canRest(slot)
-                    && !orders.isLadder(slot)
-                    && !conditions.of(slot).waits()) {
-                add(orders.pair(slot), orders.side(slot), orders.price(slot), orders.openLots(slot), spacing);
+            if (orders.inUse(slot) && orders.canRest(slot) && !orders.isLadder(slot)) {
+                sampleOrder(slot, spacing);
             }
         }
         return spacing;
+    }
+
+    /** Each part of an iceberg is a trade of its own. */
+    private void sampleOrder(int slot, long weight) {
+        Conditions terms = conditions.of(slot);
+        long open = Math.max(1, orders.openLots(slot));
+        long part = terms.displayLots() == 0 ? open : Math.min(open, terms.displayLots());
+        if (!terms.waits()) {
+            add(orders.pair(slot), orders.side(slot), orders.price(slot), part, weight * Math.ceilDiv(open, part));
+        }
     }
 
     /** Returns the same. */

@@ -2,6 +2,7 @@ package kestrel.funds.shares;
 
 import kestrel.funds.FundsState;
 import kestrel.funds.Waiters;
+import kestrel.protocol.Conditions;
 import kestrel.protocol.Request;
 import kestrel.protocol.SelfTrade;
 import kestrel.protocol.TimeInForce;
@@ -43,7 +44,7 @@ public final class Sweeps {
         if (taker.tif == TimeInForce.FOK) {
             return reachOfFok(taker);
         }
-        if (state.orderCounts.places() < DEEP_VENUE_ORDERS
+        if (state.orderCounts.places() + Conditions.MAX_PARTS * state.conditions.icebergs() < DEEP_VENUE_ORDERS
                 || taker.tif == TimeInForce.POST_ONLY
                 || !depth.crosses(taker)) {
             return 0;

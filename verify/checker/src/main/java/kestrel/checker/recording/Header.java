@@ -75,6 +75,9 @@ public final class Header {
     /** Where a trailing stop has its trail in ticks, and then in basis points. Other orders end before. */
     public static final int TRAIL = OCO + 2;
 
+    /** Where an iceberg has its display quantity. Other orders end before. */
+    public static final int DISPLAY = TRAIL + 2;
+
     /** Where every record has its tick and, if it has one, its account. */
     public static final int TICK = 1;
 

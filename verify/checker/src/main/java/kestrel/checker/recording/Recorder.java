@@ -45,6 +45,7 @@ public final class Recorder implements History {
     private long nextOcoMaxSpend;
     private long nextTrail;
     private long nextTrailBps;
+    private long nextDisplayLots;
     private long nextRebate;
 
     public Recorder(Sink[] stages, AtomicLong clock, int recordsPerTick) {
@@ -110,6 +111,11 @@ public final class Recorder implements History {
     public void nextTrails(long ticks, long bps) {
         nextTrail = ticks;
         nextTrailBps = bps;
+    }
+
+    @Override
+    public void nextShows(long lots) {
+        nextDisplayLots = lots;
     }
 
     @Override
@@ -373,7 +379,11 @@ public final class Recorder implements History {
         put(account, id, price, quantity);
         words[6] = extra;
         int length = Header.OPTIONS;
-        if (hasOptions || clockMicros != 0 || nextStopPrice != 0 || nextIsOco || (nextTrail | nextTrailBps) != 0) {
+        if (hasOptions
+                || clockMicros != 0
+                || nextStopPrice != 0
+                || nextIsOco
+                || (nextTrail | nextTrailBps | nextDisplayLots) != 0) {
             putOptions();
             words[Header.STOP_PRICE] = nextStopPrice;
             words[Header.OCO] = nextStopLimitPrice;
@@ -382,6 +392,9 @@ public final class Recorder implements History {
             words[Header.TRAIL] = nextTrail;
             words[Header.TRAIL + 1] = nextTrailBps;
             length = (nextTrail | nextTrailBps) != 0 ? Header.TRAIL + 2 : length;
+            words[Header.DISPLAY] = nextDisplayLots;
+            length = nextDisplayLots != 0 ? Header.DISPLAY + 1 : length;
+            nextDisplayLots = 0;
             nextIsOco = false;
             nextTrails(0, 0);
             nextStopPrice = 0;

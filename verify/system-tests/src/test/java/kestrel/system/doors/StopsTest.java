@@ -247,6 +247,32 @@ class StopsTest {
                 .containsExactly("2000");
     }
 
+    @Test
+    void anIcebergShowsOnlyItsPartToOthersAndAllOfItselfToItsOwner() throws InterruptedException {
+        Socket own = web.stream("accounts=" + broker);
+        String sell = "'side':'sell','price':'11','quantity':'5',";
+        own.send(body(broker, "'op':'new'," + sell + "'display_quantity':'2'"));
+        long iceberg = lastId;
+        own.awaitReport("{'event':'resting','quantity':'5','display_quantity':'2','public_id':300}");
+        web.post("/v1/orders", body(broker, sell + "'display_quantity':'0.004'"))
+                .is(422, "{'reason':'bad_quantity'}");
+        web.post("/v1/orders", body(broker, sell + "'display_quantity':'2','tif':'ioc'"))
+                .is(422, "{'reason':'bad_tif'}");
+
+        order(buyer, "'side':'buy','price':'11','quantity':'2.5'");
+
+        own.awaitReport("{'event':'fill','quantity':'2','public_id':401}");
+        assertThat(depthAt(4)).containsExactly("11");
+        assertThat(web.get("/v1/depth?pair=" + pair.name()).body().findValuesAsString("quantity"))
+                .containsExactly("1.5");
+        schemas.check(
+                web.get("/v1/status?account=" + broker + "&client_order_id=" + iceberg)
+                        .is(200, "{'display_quantity':'2','filled':'2.5'}"),
+                "Status");
+        assertThat(command("orders --stop-prices --account " + broker)).contains(",sell,11,2.5,,limit,,,,2");
+        own.reports.forEach(report -> schemas.check(report, "Report"));
+    }
+
     private List<String> depthAt(long seq) throws InterruptedException {
         String depth = "/v1/depth?pair=" + pair.name();
         TestVenue.await(() -> web.get(depth).body().path("seq").asLong() == seq);

@@ -34,6 +34,7 @@ A fault test may be replaced only by one as strict, and someone other than its a
 | The checker's `STALE_OR_LATE` | A quote that can have been late may have stood for the next one's lock |
 | `BookBytesTest`, `CapacityTest` | An order counts as 412 bytes. The growth between two sizes is held to that with no allowance; the fixed allowance went from 2 to 4 MiB |
 | `Evidence.mayBeStale` | It measured lateness in true time, and [failed a sound run](bugs/checker-misjudged-late-and-expired-requests.md) whose clocks had jumped. It now requires over a second from the stamp of the request's batch (`Lateness`) in every run, and in true time too where clocks are true |
+| The checker, for two copies of a request under two listings | A rejection goes to the copy whose listing it names, and not to the older ([why](bugs/checker-rejected-the-wrong-listings-copy.md)) |
 | `LedgerSearchTest` | Its made-up trades have the price 1, and not 0 |
 | `QuotesTest` | A quote sent on hearing of a trip may be accepted, and must then end as `protection_tripped`. The rejection is still required, after a read of balances ([why](bugs/quote-is-accepted-after-its-pull-was-told.md)) |
 | `QuoteRulesTest`, `QuotePromisesTest` | A level whose lock is short must keep the lots that fit, where it had to be left out |

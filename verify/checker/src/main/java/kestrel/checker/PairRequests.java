@@ -118,6 +118,12 @@ final class PairRequests {
         if (request != null && request.once && (reason == null || reason == Rejection.REPEATED)) {
             // Turning down the last copy leaves the one whose effects could have come soonest.
             request = unansweredCopies(account, id).getLast();
+        } else if (request != null && request.listing != named.pair.id()) {
+            // A gateway turns down a copy for the pair's next listing at once, while the first may still be on its way.
+            request = unansweredCopies(account, id).stream()
+                    .filter(copy -> copy.listing == named.pair.id())
+                    .findFirst()
+                    .orElse(request);
         }
         if (request == null) {
             violation(Promise.ANSWERED_ONCE, name(account, id) + " was turned down, but awaited no answer");

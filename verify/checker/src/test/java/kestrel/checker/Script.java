@@ -120,6 +120,7 @@ final class Script {
                 history.nextShows(n(1));
                 play(line.split(" ", 3)[2], history);
             }
+            case "relist" -> history.listingEnds(i(1), i(2), n(3), n(4));
             case "triggered" -> history.triggered(n(1), n(2), i(3), n(4));
             case "cancel" -> history.sentCancel(n(1), n(2), i(3), n(4));
             case "replace" -> history.sentReplace(n(1), n(2), i(3), n(4), n(5), n(6));

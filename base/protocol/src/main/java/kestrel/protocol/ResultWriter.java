@@ -156,6 +156,7 @@ public final class ResultWriter {
     /** A trade of an uncross. Its later order takes the place of a request, also in the events that follow. */
     public void cross(Request later, long pairSeq, Trade trade) {
         isNamed = false;
+        tradeStart = out.size();
         LaneRecord.CROSS.start(out).varint(pairSeq).varint(later.account).varint(later.clientOrderId);
         out.varint(later.pair)
                 .code(later.side)
@@ -203,7 +204,7 @@ public final class ResultWriter {
         trade.write(out.u8(LaneRecord.TRADE.firstByte()));
     }
 
-    /** Follows {@link #trade} at once. */
+    /** Follows {@link #trade} or {@link #cross} at once. */
     void copyLastTrade(Encoder to) {
         to.raw(out.array(), tradeStart, out.size() - tradeStart);
     }

@@ -37,6 +37,13 @@ public final class TradeExtract {
         results.copyLastTrade(bytes);
     }
 
+    /** The same for one that is. */
+    public void addLastCrossOf(ResultWriter results) {
+        start();
+        results.copyLastTrade(bytes);
+        lastPairSeq = 0;
+    }
+
     private void name(Request taker, long pairSeq) {
         if (start() || taker.pair != lastPair || pairSeq != lastPairSeq) {
             writer.request(taker, pairSeq);

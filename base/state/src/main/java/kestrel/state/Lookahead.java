@@ -119,6 +119,14 @@ public final class Lookahead {
         sum += touch(others, slotCount - firstOfKeys, 0);
     }
 
+    /** The same for the slots that were added as such. */
+    public void fetchRowsOfSlots(LongArray bySlot) {
+        for (int i = 0; i < firstOfKeys; i++) {
+            others[i] = bySlot.readAny(slots[i]);
+        }
+        sum += touch(others, firstOfKeys, 0) + touch(others, firstOfKeys, bySlot.rowBytes - Long.BYTES);
+    }
+
     /** Follows {@link #fetchRecords}. Loads what removing the first {@code count} slots' records would change. */
     public void fetchForRemoval(int count) {
         for (int i = 0; i < count; i++) {

@@ -68,15 +68,16 @@ final class RareTraffic {
 
     private CompletableFuture<Void> collect() {
         for (int i = 0; i < TRADES; i++) {
-            offer(limit(Side.BUY, MIDDLE_TICKS + i % LEVELS));
-            offer(limit(Side.SELL, MIDDLE_TICKS - i % LEVELS));
+            // Most trades fill one of their orders only in part.
+            offer(limit(Side.BUY, MIDDLE_TICKS + i % LEVELS, 1 + i % 3));
+            offer(limit(Side.SELL, MIDDLE_TICKS - i % LEVELS, 2));
         }
         return clients.get(turn).sync();
     }
 
     private CompletableFuture<Void> crash() {
         for (int i = 0; i < TRADES + STOPS; i++) {
-            offer(limit(Side.BUY, MIDDLE_TICKS - i % LEVELS));
+            offer(limit(Side.BUY, MIDDLE_TICKS - i % LEVELS, 1));
         }
         for (int i = 1; i <= STOPS; i++) {
             offer(sell(1).withStop(MIDDLE_TICKS - i));
@@ -90,8 +91,8 @@ final class RareTraffic {
         return clients.get(turn).sync();
     }
 
-    private Request limit(Side side, long ticks) {
-        return new Request().limit(account(side), ++lastId, pair.id(), side, TimeInForce.GTC, ticks, 1);
+    private Request limit(Side side, long ticks, long lots) {
+        return new Request().limit(account(side), ++lastId, pair.id(), side, TimeInForce.GTC, ticks, lots);
     }
 
     private Request sell(long lots) {

@@ -51,6 +51,11 @@ final class Books {
         return new Lookahead(orders);
     }
 
+    /** Loads what {@link #cameBefore} and a removal need of the fetched orders, if they have been indexed. */
+    void fetchIndexed(Lookahead fetched) {
+        own.fetch(fetched);
+    }
+
     int size() {
         return orders.size();
     }

@@ -4,6 +4,7 @@ import static kestrel.state.RecordTable.NONE;
 
 import kestrel.protocol.Rulebook;
 import kestrel.state.LongArray;
+import kestrel.state.Lookahead;
 import kestrel.state.Memory;
 import kestrel.state.RecordTable;
 
@@ -75,6 +76,10 @@ final class OwnOrders {
         }
     }
 
+    void fetch(Lookahead orders) {
+        orders.fetchRowsOfSlots(nodes);
+    }
+
     /** By price and then arrival. */
     int best(long account, int ladder) {
         return unlessAbandoned((int) roots.get(roots.find(account, ladder), 0), ladder);
@@ -117,8 +122,9 @@ final class OwnOrders {
     }
 
     private void clear(int order) {
+        long row = nodes.edit(order);
         for (int field = 0; field < FIELDS; field++) {
-            nodes.set(order, field, 0);
+            LongArray.setField(row, field, 0);
         }
     }
 

@@ -53,7 +53,7 @@ final class Taker {
     private final Rules rules;
     private final WorkBudget budget;
     private final ResultWriter results;
-    private final SweepPrefetch ahead;
+    private final UpcomingOrders ahead;
     private final RestingOrder makers;
     private final Trade trade = new Trade();
     private final HiddenParts hidden = new HiddenParts();
@@ -107,7 +107,7 @@ final class Taker {
         this.rules = rules;
         this.budget = budget;
         this.results = results;
-        ahead = new SweepPrefetch(books);
+        ahead = new UpcomingOrders(books, UpcomingOrders.Use.SWEEP);
         makers = resting.another();
     }
 
@@ -248,7 +248,6 @@ final class Taker {
      */
     private void sweep(Pair pair, Request request, boolean watchesExpiries) {
         Side side = request.side;
-        int fetched = SweepPrefetch.UNFETCHED;
         int tradesBefore = trades;
         for (int met = 0; openLots > 0; met++) {
             int front = books.front(pair.id(), side.opposite(), limit);
@@ -272,8 +271,11 @@ final class Taker {
                 cutShort = true;
                 return;
             }
-            if (met == fetched) {
-                fetched += ahead.fetch(front, met, openLots, Levels.rank(side.opposite(), limit));
+            if (met >= UpcomingOrders.UNFETCHED) {
+                if (met == UpcomingOrders.UNFETCHED && trades <= met) {
+                    ahead.clear();
+                }
+                ahead.onMeeting(front, openLots, Levels.rank(side.opposite(), limit));
             }
             boolean own = maker.isOf(request.account, firm);
             if (!countMaker(own) || (watchesExpiries && extras.isDue(books, front, nowMicros))) {

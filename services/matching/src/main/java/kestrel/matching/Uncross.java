@@ -29,6 +29,8 @@ final class Uncross {
     private final TradeExtract forSettlement;
     private final Trade trade = new Trade();
     private final Request later = new Request();
+    private final UpcomingOrders bids;
+    private final UpcomingOrders asks;
 
     Uncross(
             PairRegistry pairs,
@@ -46,6 +48,8 @@ final class Uncross {
         this.protection = protection;
         this.publicIds = publicIds;
         this.budget = budget;
+        bids = new UpcomingOrders(books, UpcomingOrders.Use.UNCROSS);
+        asks = new UpcomingOrders(books, UpcomingOrders.Use.UNCROSS);
         this.results = results;
         this.forSettlement = forSettlement;
         trade.inUncross = true;
@@ -59,12 +63,16 @@ final class Uncross {
             int bid = books.front(pair.id(), Side.BUY, price);
             int ask = books.front(pair.id(), Side.SELL, price);
             if (bid == NONE || ask == NONE) {
+                bids.clear();
+                asks.clear();
                 return protection.reportPulls();
             }
             if (budget.isSpent()) {
                 return false;
             }
             budget.spendOnUncrossTrade();
+            bids.onMeeting(bid, Long.MAX_VALUE, Levels.rank(Side.BUY, price));
+            asks.onMeeting(ask, Long.MAX_VALUE, Levels.rank(Side.SELL, price));
             boolean bidIsEarlier = books.cameBefore(bid, ask);
             fill(pair, earlierOrder.read(bidIsEarlier ? bid : ask), laterOrder.read(bidIsEarlier ? ask : bid));
         }
@@ -102,7 +110,7 @@ final class Uncross {
         OrderState makerState = maker.describeAfter(lots);
         writeStates(takerState, makerState);
         results.cross(later, pairs.lastPairSeq(pair.id()), trade);
-        forSettlement.add(later, pairs.lastPairSeq(pair.id()), trade);
+        forSettlement.addLastCrossOf(results);
         if (maker.fill(lots)) {
             writeStates(null, makerState);
             results.done(Subject.MAKER, side.opposite(), Outcome.FILLED, 0);

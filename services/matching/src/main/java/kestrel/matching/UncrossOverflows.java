@@ -29,6 +29,7 @@ final class UncrossOverflows {
     private final Matcher matcher;
     private final WorkBudget budget;
     private final LongArray sides;
+    private final UpcomingOrders ahead;
     private final Request removal = new Request();
 
     UncrossOverflows(Memory memory, Books books, RestingOrder resting, Matcher matcher, WorkBudget budget) {
@@ -36,6 +37,7 @@ final class UncrossOverflows {
         this.resting = resting.another();
         this.matcher = matcher;
         this.budget = budget;
+        ahead = new UpcomingOrders(books, UpcomingOrders.Use.READING);
         sides = memory.newArray(LOTS_LEFT + 1);
     }
 
@@ -53,6 +55,7 @@ final class UncrossOverflows {
             long left = sides.get(side.ordinal(), LOTS_LEFT);
             for (; left > 0 && !budget.isSpent(); order = books.behind(order)) {
                 budget.spend(1);
+                ahead.onMeeting(order, left, Levels.rank(side, price));
                 long lots = Math.min(left, books.open(order));
                 boolean hasTraded = books.open(order) < books.total(order);
                 if (lots > (hasTraded ? resting.read(order).lotsBeforeOverflow(price) : Long.MAX_VALUE / price)) {

@@ -23,6 +23,9 @@ public interface FeedbackReducer {
     /** The next entry of the ledger. It must come after the results that it settles. */
     void ledger(long stamp, Decoder entry);
 
+    /** Whether an entry since the last {@link #finish} has left work, with which its shard goes on only after the next batch. */
+    boolean keepsShardWaiting();
+
     /** The effects of the entries since the last call, for {@link Leadership#onFeedback}. Valid until the next entry. */
     Decoder finish();
 }

@@ -47,6 +47,7 @@ final class Feedback {
     private long loggedStamp;
 
     private boolean unlogged;
+    private boolean keepsShardWaiting;
     private long tickAt;
     private long hurriedUntil;
     /** The cursors as of a batch of the funds log, which become the pins when it commits. */
@@ -119,6 +120,11 @@ final class Feedback {
         return false;
     }
 
+    /** For what was taken last. See {@link FeedbackReducer#keepsShardWaiting}. */
+    boolean keepsShardWaiting() {
+        return keepsShardWaiting;
+    }
+
     boolean hasUnlogged() {
         return unlogged;
     }
@@ -176,6 +182,7 @@ final class Feedback {
     }
 
     private void report(Round round) {
+        keepsShardWaiting = reducer.keepsShardWaiting();
         Decoder effects = reducer.finish();
         if (effects.hasRemaining()) {
             round.effects(effects);

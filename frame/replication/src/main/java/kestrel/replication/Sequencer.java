@@ -328,6 +328,7 @@ final class Sequencer implements LogAuthor {
             sendOff(true, true, nowNanos);
         }
         boolean more = feedback.take(filling, log.commitStamp(), inbox.isFlooded(), atLeisure);
+        awaited |= feedback.keepsShardWaiting();
         filling.isLong = isLong && filling.inputs.size() >= LARGE_ROUND_BYTES;
         if (handover != null) {
             passStamp(feedback.waitingStamp());

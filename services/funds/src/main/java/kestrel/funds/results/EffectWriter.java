@@ -41,6 +41,8 @@ public final class EffectWriter implements FeedbackReducer {
     private final PostingSink inheritedPoster = this::onInheritedPosting;
     private Listing listing;
 
+    private boolean resumesShard;
+
     /** Whose entry is being read. */
     private int lane;
 
@@ -124,6 +126,7 @@ public final class EffectWriter implements FeedbackReducer {
         // This goes into the batch that logs the entry as taken, so no failover can lose it.
         if (results.leavesWork() && Stamp.partition(stamp) == partition) {
             write(Kind.RESUME, 0, 0, 0, 0);
+            resumesShard = true;
         }
     }
 
@@ -154,7 +157,13 @@ public final class EffectWriter implements FeedbackReducer {
     }
 
     @Override
+    public boolean keepsShardWaiting() {
+        return resumesShard;
+    }
+
+    @Override
     public Decoder finish() {
+        resumesShard = false;
         endPostings();
         written.wrap(out);
         out.clear();

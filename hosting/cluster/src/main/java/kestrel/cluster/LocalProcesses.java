@@ -59,7 +59,7 @@ public final class LocalProcesses {
         return start(List.of(name)) > 0;
     }
 
-    /** Starts those that are not running, and returns at once how many they were. */
+    /** Starts those that are not running, and returns how many they were. It waits for none to be ready. */
     public synchronized int start(Collection<String> names) {
         if (ended) {
             throw new CommandException("the cluster has been stopped");
@@ -69,9 +69,12 @@ public final class LocalProcesses {
                 .filter(name -> pid(folder.member(name).name()).isEmpty())
                 .toList();
         // A start waits for the child to get a core, and would wait ever longer behind those started before it.
-        List<CompletableFuture<Void>> starts = down.stream()
-                .map(name -> CompletableFuture.runAsync(() -> spawn(name), Thread.ofPlatform()::start))
-                .toList();
+        List<CompletableFuture<Void>> starts = new ArrayList<>();
+        StartOrder.onThisHost()
+                .forEach(
+                        down,
+                        name -> StartOrder.bytesIn(folder.dataDir(name).resolve("snapshots")),
+                        name -> starts.add(CompletableFuture.runAsync(() -> spawn(name), Thread.ofPlatform()::start)));
         try {
             CompletableFuture.allOf(starts.toArray(CompletableFuture[]::new)).join();
         } catch (CompletionException e) {

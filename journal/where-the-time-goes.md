@@ -143,7 +143,7 @@ The gap is near its aim of 120 ms, and the slow spell misses its 0.5 s.
 
 - All connected, at 2.1 GiB for a gateway with 12,500. But the ramp to 300,000 a second stopped at 225,000, and then fell to between 46,000 and 95,000 for most of a minute (seed 151057640). So the kill of a gateway, which came later, shows nothing.
 - Nearly every request is a packet. A gateway took 28,000 to 52,000 segments a second, had under half a core idle, and its threads waited for one for 30 to 45% of the time. The senders were saturated too. Funds was at about 20%.
-- That run, and a second for 100,000 a second, ended when one of `bench`'s WebSockets was told `session_taken`. The second had yet to send an order. Neither reached its closing checks.
+- That run, and a second for 100,000 a second, ended when one of `bench`'s WebSockets was [told `session_taken`](bugs/abandoned-logon-takes-a-websockets-session.md). The second had yet to send an order. Neither reached its closing checks.
 
 ## What stands in the way
 

@@ -240,7 +240,7 @@ Another model that wrote none of the product repeated those runs, after funds' p
 | Payouts | Ten clients withdraw, and send copies to every venue that runs, while `examples/custody.py` reads them all. One backup is restored beside the venue, and then beside its successor. Each venue has faults, and the witness goes away | Each confirmed payout is in the last ledger once, and custody pays it once; a superseded venue pays nothing new; epochs rise; the second restore needs `--supersede` |
 
 Eight falsifications of their records were each found. The first book believes `stale`, `short_lock` and `pair_relisted`, and its orders have no expiry times and ample money.
-One host of 32 cores ran it all, at a load of 90 to 180.
+One host of 32 cores ran it all, at a load of 20 to 180. `1a8ea01c` and `904479b3` have the same product code.
 
 | Run | Commit | Seed | Faults | Checked | Result |
 |---|---|---|---|---|---|
@@ -256,6 +256,11 @@ One host of 32 cores ran it all, at a load of 90 to 180.
 | 45 surplus connections, beside 32,000 requests a second | `287435fb` | 73010 | 9 | 12,106 requests | Passed |
 | Three partitions, and a gateway that reads only some | `1a8ea01c` | 73011 | 15 | 21,506 requests | Passed |
 | Power loss, two partitions, with a restore | `1a8ea01c` | 73012 | 6 cuts | 48,994 fills | Passed |
+| Orders, one partition | `1a8ea01c` | 73013 | 18 | 2,042 triggers, 1,769 parts of icebergs | Passed |
+| One partition, and a restore, beside 25,000 a second | `904479b3` | 73014 | 11 | 32,650 requests | Passed |
+| Three partitions, and a restore | `904479b3` | 73002 | 13 | 48,994 requests | Passed |
+| From 0.6.0's jars, back, forward and `finalize` | `904479b3` | 73015 | 14, and 33 restarts | 83,249 requests | Passed |
+| Default settings, beside 124,000 a second, where 150,000 were offered | `904479b3` | 73016 | 8 | 12,498 requests | Passed |
 
 Nothing was found in the product. Three findings were the checks'. The first two were changed after they had failed, the same records were judged again, and nobody else has reviewed that.
 
@@ -265,4 +270,4 @@ Nothing was found in the product. Three findings were the checks'. The first two
 | A venue gives no 200 for a withdrawal before its claim, or after its successor's | All seven were `repeated`, for payouts that the witness had, under the older epoch. The manual now says so | Only such repeats pass, and each must be in the last ledger once |
 | A timer of 1 s does not fire | The starved recorder read nothing from that socket for 2.7 s | Unchanged |
 
-With `-XX:ActiveProcessorCount=4`, which the recorder gives processes at low rates, none has a second thread. Run 73010 had those, and funds' spare thread hardly worked in it.
+With `-XX:ActiveProcessorCount=4`, which the recorder gives processes at low rates, none has a second thread. Runs 73010, 73014 and 73016 had those. Funds' spare thread hardly worked in the first, and was not watched in the others.

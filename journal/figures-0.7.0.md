@@ -4,6 +4,27 @@ Each run was on a 32-core virtual machine that ran nothing else, with a new seed
 Other tenants shared its host. *Stolen* is how long its cores waited for the host's in one run, in all; a quiet run has under 5 s.
 Unless a row says otherwise, the traffic is 300,000 a second over 2 million accounts, and times are from send to result, in ms.
 
+## The latest build
+
+All at `904479b3`, on quiet hosts, with no refusal and no violation. The later sections are of earlier builds, and [the runs on separate machines](where-the-time-goes.md) have their own page.
+
+| | p50 | p99 | Longest gap | Beside it |
+|---|---|---|---|---|
+| A zone is paused six times in 60 s | 1.16; 0.98; 1.00 | 3.8; 3.1; 3.6 | 52; 47; 50 | The limit is a p99 of about 5. The first pause costs most in each run, and the others 29 to 43 |
+| Calm, 15 s | 0.94; 0.92; 0.85 | 2.2; 2.5; 2.2 | 8; 8; 8 | In turn with 0.6.0: 0.82 / 2.4, 0.95 / 2.7 and 0.82 / 2.0. No gain, for 11% more processor time |
+| FIX, as [below](#fix) | 7.1; 7.4; 7.5 | 54; 32; 34 | 77; 55; 80 | The rate is carried, and the limit of 10 is missed |
+| 1.25 million a second, 10 s, one run | 2.2 | 8.1 | | 0.6.0 had 2.1 / 10.1 |
+
+These are single runs at `fd5e163e`, which has the same threshold of 20 ms for a silent leader. None had an election.
+
+| | |
+|---|---|
+| Calm, 270 s | 0.88 / 2.2, and a longest gap of 14 |
+| `--workload panic` | A p99 of 23, for a limit of 20 |
+| 96 busy loops beside 30,000 a second | A p99 of 22, where 0.6.0 had 15. An earlier pair had 18 and 25, so "no worse" is not shown |
+
+Aeron's spinning echo, on another of these hosts, had 0.97 / 2.26 and 0.96 / 1.94 at 300,000 a second. Offered 2 million, it answered 1.26 and 1.28.
+
 ## A zone falls silent
 
 `chaos silent-failures-zone --seconds 30` pauses the zone with the leader three times, for 3 s each. Release 0.6.0 has the same scenario added (`849b84ef`). No run had a refusal or a violation.

@@ -22,6 +22,7 @@ import kestrel.fix.wire.Fields;
 import kestrel.fix.wire.InvalidField;
 import kestrel.fix.wire.Kestrel;
 import kestrel.protocol.Listing;
+import kestrel.protocol.Rulebook;
 import kestrel.protocol.client.Accounts;
 import kestrel.state.Invariant;
 import org.jspecify.annotations.Nullable;
@@ -230,6 +231,11 @@ final class Session implements SessionContext, Inbound.Listener {
 
     @Override
     public void logOut(String why) {
+        end(why);
+    }
+
+    /** Without a text, the connection closes after the last report, with no Logout. */
+    private void end(@Nullable String why) {
         // Without a last block, the next connection makes the reports since the one before again.
         if (parts == null || !parts.venue.maySeal()) {
             abort();
@@ -243,8 +249,10 @@ final class Session implements SessionContext, Inbound.Listener {
 
     /** What has not been read stays undecided, so the next connection asks for it again. */
     void onGatewayStopping() {
-        if (stage == Stage.OPENING) {
+        if (stage == Stage.OPENING && announcesStop()) {
             turnAway(STOPPING);
+        } else if (stage == Stage.OPENING) {
+            abort();
         } else if (stage == Stage.OPEN) {
             gatewayStops = true;
             enter(Stage.DRAINING);
@@ -252,7 +260,16 @@ final class Session implements SessionContext, Inbound.Listener {
     }
 
     private void logOutDrained() {
-        logOut(gatewayStops ? STOPPING : "");
+        if (!gatewayStops) {
+            logOut("");
+        } else {
+            end(announcesStop() ? STOPPING : null);
+        }
+    }
+
+    /** Release 0.6.0's gateways only closed the connection, and a client written for those may give up on a Logout that it does not know. */
+    private boolean announcesStop() {
+        return thread.directory().venue().rulebook().includes(Rulebook.V0_7);
     }
 
     void onDisconnected() {

@@ -8,11 +8,24 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
+import kestrel.protocol.Rulebook;
+import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
+/** Until an upgrade from 0.6.0 is finalized, clients see a stop as they did then: the connection closes, with no Logout. */
+@ParameterizedClass
+@EnumSource(names = {"V0_6_0", "V0_7"})
 class FixDrainTest extends FixScene {
     private static final int ORDERS = 40;
+
+    private final boolean announcesStop;
+
+    FixDrainTest(Rulebook rulebook) {
+        super(TUNING, Long.MAX_VALUE, 1, rulebook);
+        announcesStop = rulebook.includes(Rulebook.V0_7);
+    }
 
     @ParameterizedTest
     @ValueSource(ints = {0, 7, 20, ORDERS - 1})
@@ -30,7 +43,9 @@ class FixDrainTest extends FixScene {
         for (; ScriptedFirm.has(message, "35=8"); message = ann.next()) {
             reports.add(message);
         }
-        assertThat(message).matches(last -> ScriptedFirm.has(last, "35=5|49=KESTREL|58=not_ready*"));
+        assertThat(message)
+                .matches(last ->
+                        announcesStop ? ScriptedFirm.has(last, "35=5|49=KESTREL|58=not_ready*") : last.isEmpty());
         assertThat(labelsOf(1)).as("the orders that the venue has").hasSameSizeAs(reports);
 
         reports.addAll(ann.logOn(1, "").settle());
@@ -48,7 +63,8 @@ class FixDrainTest extends FixScene {
         ann.dial(0, "");
         world.runFor(Duration.ofNanos(micros * 1000L));
         drain();
-        while (!ann.next().isEmpty()) {
+        for (Map<Integer, String> message = ann.next(); !message.isEmpty(); message = ann.next()) {
+            assertThat(message).matches(each -> announcesStop || !ScriptedFirm.has(each, "35=5"));
             run(1);
         }
 

@@ -30,6 +30,7 @@ import kestrel.protocol.Key;
 import kestrel.protocol.Listing;
 import kestrel.protocol.Pair;
 import kestrel.protocol.Request;
+import kestrel.protocol.Rulebook;
 import kestrel.protocol.client.Accounts;
 import kestrel.protocol.funds.Call;
 import kestrel.protocol.funds.OpenOrder;
@@ -75,6 +76,10 @@ abstract class FixScene {
     }
 
     FixScene(Tuning tuning, long sessionsBudgetBytes, int partitions) {
+        this(tuning, sessionsBudgetBytes, partitions, Rulebook.LATEST);
+    }
+
+    FixScene(Tuning tuning, long sessionsBudgetBytes, int partitions, Rulebook rulebook) {
         Duration none = Duration.ZERO;
         Scenario scenario =
                 new Scenario(partitions, 4, 2, 2, 1, ACCOUNTS, none, none, none, List.of(), false, false, tuning);
@@ -84,7 +89,9 @@ abstract class FixScene {
                 2,
                 List.of(new Asset(0, "X", 0), new Asset(1, "Y", 0)),
                 List.of(new Pair(0, "A", 0, 1, 1, 1, 0, 0, 1000, 0), new Pair(1, "B", 0, 1, 1, 1, 0, 0, 1000, 1)));
-        cluster = new Cluster(world, new Blueprint(drawn.spec(), drawn.venue().withListing(listing)));
+        cluster = new Cluster(
+                world,
+                new Blueprint(drawn.spec(), drawn.venue().withListing(listing).withRulebook(rulebook)));
         FixGateway.install(cluster, () -> new SessionQuotas(sessionsBudgetBytes), apis::put);
         deskHost = world.host("desk");
         desk = deskHost.start(platform ->

@@ -33,7 +33,8 @@ gather() {
   cp "$root/install/kestrel" "$root/install/launch.sh" "$1/bin/"
   cp -R "$root"/{LICENSE,README.md,CHANGELOG.md,docs,journal,install/systemd,install/prometheus} "$1/"
   # The manual and the journal link to these pages.
-  (cd "$root" && cp --parents -R {access,base,frame,hosting,services,verify,verify/model}/README.md verify/{known-issues,mutations} "$1/")
+  (cd "$root" && cp --parents -R {access,base,frame,hosting,services,verify,peers}/README.md verify/{known-issues,mutations} \
+    {frame/{log,pipeline,replication},services/funds,verify/{bench,checker,model,simulator}}/README.md verify/bench/chaos.md "$1/")
   tar -cf - -C "$root" --exclude=target --exclude=node_modules --exclude=__pycache__ examples | tar -xf - -C "$1"
 }
 

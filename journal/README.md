@@ -84,7 +84,7 @@ Why Kestrel is as it is: each problem, the options tried, and the wrong guesses.
 
 | Entry | Question |
 |---|---|
-| [Figures of 0.7.0](figures-0.7.0.md), [of 0.4.0](figures-0.4.0.md), [of 0.3.0](figures-0.3.0.md), [of 0.2.0 and before](figures-0.2.0.md) | Which targets were met, and in which runs? |
+| [Figures of 0.7.0](figures-0.7.0.md), [of 0.6.0](figures-0.6.0.md), [of 0.4.0](figures-0.4.0.md), [of 0.3.0](figures-0.3.0.md), [of 0.2.0 and before](figures-0.2.0.md) | Which targets were met, and in which runs? |
 | What the fixes for [0.5.0](cost-of-0.5.0.md) and [0.6.0](cost-of-0.6.0.md) cost | Did they slow the venue down? |
 | [The baseline](baseline.md), [its comparison](baseline-comparison.md), [the peers](peers.md) | What are the figures compared with? |
 | [Generating load](load.md) | How is a cluster timed without hiding its stalls? |

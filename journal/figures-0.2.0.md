@@ -10,7 +10,7 @@ as long for a request. T13 to T17 ran on small virtual machines; their figures, 
 
 Unless the command says otherwise, the load is 300,000 messages a second over 2 million accounts, for 60 s after 10 s of warm-up. Latencies are
 p50 / p99 / p99.9 from send to result, in ms. A row is a single run unless it shows more, and no run reported a violation. The code is `a99904b`, or
-within a few commits of it. [Chaos](../docs/chaos.md#the-failures-of-scale) defines the figures of T8 to T12, which use `venue`.
+within a few commits of it. [Chaos](../verify/bench/chaos.md#the-failures-of-scale) defines the figures of T8 to T12, which use `venue`.
 
 `HIGH` stands for `bench --workload steady --ramp --check-later --seconds 15`, with 12 to 16 s of warm-up.
 
@@ -53,7 +53,7 @@ comparison with the baseline.
 
 ### Peers
 
-[Peers](../docs/peers.md) says what each system does and how to run it. These ran on the Zen 5 machine: the floor straight after each run of T1, and Aeron's first row beside
+[Peers](../peers/README.md) says what each system does and how to run it. These ran on the Zen 5 machine: the floor straight after each run of T1, and Aeron's first row beside
 the spinning ones. The rates are steady runs of 8 s, and no higher one was tried.
 
 | | p50 / p99 at 300,000/s, ms | p99 at 2 and 3 million a second, ms |

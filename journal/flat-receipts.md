@@ -68,4 +68,4 @@ and 48 for an ended one and its cancel, where it took 43 without the label.
 
 - That the cost was the hash tables and the garbage. Those were two thirds of it. The rest is spread thinly: in the leader's profile for FIX, the ring's writes take 11%, its searches 5%, the longer codecs 10%, tracked orders 6%, fetching ahead 5% and fingerprints 2%.
 - That the floor above could be had in this Java. Each access to a table resolves a chunk, checks a bound and tests for undo.
-- That the compiler's budget for inlining was to blame, since some one-line getters are real calls on this path. [Four other settings](one-partition.md#tried) changed nothing.
+- That the compiler's budget for inlining was to blame, since some one-line getters are real calls on this path. [Four other settings](one-partition.md#bounds-and-what-failed) changed nothing.

@@ -206,7 +206,7 @@ an illness in the simulator can again meet a member that is marked out, and `Fix
 
 ## The check of release 0.7.0
 
-A model that wrote none of the product [listed the new promises](../docs/promises.md#new-in-070). It then ran a recorder and judge that share no code with it, and are not in this repository.
+A model that wrote none of the product [listed the new promises](../docs/promises.md#further-promises). It then ran a recorder and judge that share no code with it, and are not in this repository.
 They have clients of every API, a book of their own, and a namespace for each process, with kills, pauses, cuts, wrong clocks and damaged disks.
 For this release they learnt levels that are cut down, buying by amount, market history, faults of the order log, a rolling upgrade, and `stale`.
 A request may end as `stale` only if it is matched over a second after its sending, or raced a halt, and must if that is over a second after its acknowledgement. Both bounds allow 0.1 s for clocks.

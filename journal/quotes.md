@@ -53,7 +53,7 @@ Forty ExecutionReports for each quote would cost more than the replaces did. One
 
 ## Cost
 
-The target was that a new ladder of 20 levels costs at most a third of 20 replaces, and the aim a tenth. [Measured](../docs/benchmarks.md#a-ladder), it is 0.27 at full speed, and 0.82 at 15,000 ladders a second.
+The target was that a new ladder of 20 levels costs at most a third of 20 replaces, and the aim a tenth. [Measured](figures-0.6.0.md#a-ladder), it is 0.27 at full speed, and 0.82 at 15,000 ladders a second.
 At that rate both cost several times as much for each ladder, so most of the time probably goes on waking and syncing for small batches, which a quote does not save. [Reusing a ladder's orders](level-pages.md#fewer-look-ups) came after that run.
 
 ## Wrong guesses

@@ -16,7 +16,7 @@ The field is funds' decision and not a client's, so that clients of the old rele
 
 `restart` also starts a process that has crashed, which would hide a crash. So the scenario counts each process's starts.
 At 2,000 a second on a crowded host, the first run had no refusal and a longest gap of 122 ms.
-One run at 300,000 a second, on a machine that lost much of its processor time, went forward and back with no refusal and a longest gap of 149 ms. It then failed, since a restarted process found its [port in use](bugs/restart-found-its-port-taken.md). With a wait for ports, the next run [passed whole](../docs/benchmarks.md#upgrades-and-larger-failures).
+One run at 300,000 a second, on a machine that lost much of its processor time, went forward and back with no refusal and a longest gap of 149 ms. It then failed, since a restarted process found its [port in use](bugs/restart-found-its-port-taken.md). With a wait for ports, the next run [passed whole](figures-0.6.0.md#upgrades-and-larger-failures).
 The cause is not known. The port may have been among that machine's outgoing ones, or have been picked for a follower's warm-up while its process was down.
 
 With a standby, each site is once a release ahead of the other. The first run with kills failed only as it cleaned up, since the scenario had kept an old tool open at the standby. The second, at 2,000 a second on a host at five times its cores,

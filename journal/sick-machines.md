@@ -71,7 +71,7 @@ The leader's death while a follower restarts (7.3 s on a starved host), and the 
 
 ## Against the targets
 
-[The figures](../docs/benchmarks.md#faults-on-separate-machines) met the target of 300 ms for a lost machine in all runs but one. That of 2 s for a cure was missed with a
+[The figures](figures-0.6.0.md#faults-on-separate-machines) met the target of 300 ms for a lost machine in all runs but one. That of 2 s for a cure was missed with a
 successor whose code was cold, and with one whose machine was too slow. After the whole cluster lost power the gap was 8.6 s, and service was normal after 13 s.
 
 ## The guards against false verdicts, as built

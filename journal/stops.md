@@ -39,7 +39,7 @@ which would have had to be compared anyway. So a replace may move it, and `wrong
 
 ## Measured
 
-A cascade of 20,000 takes 0.33 s, and other shards wait 7 to 28 ms at most ([benchmarks](../docs/benchmarks.md#an-uncross-and-a-panic)).
+A cascade of 20,000 takes 0.33 s, and other shards wait 7 to 28 ms at most ([benchmarks](figures-0.6.0.md#an-uncross-and-a-panic)).
 
 ## What went wrong
 

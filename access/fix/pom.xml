@@ -8,7 +8,7 @@
     <relativePath>../../pom.xml</relativePath>
   </parent>
   <artifactId>kestrel-fix</artifactId>
-  <description>The FIX 4.4 door.</description>
+  <description>The FIX 4.4 API.</description>
   <dependencies>
     <dependency>
       <groupId>exchange.kestrel</groupId>

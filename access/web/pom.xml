@@ -8,7 +8,7 @@
     <relativePath>../../pom.xml</relativePath>
   </parent>
   <artifactId>kestrel-web</artifactId>
-  <description>The HTTP and WebSocket door.</description>
+  <description>The HTTP and WebSocket API.</description>
   <dependencies>
     <dependency>
       <groupId>exchange.kestrel</groupId>

@@ -7,7 +7,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
-import kestrel.bench.Wait;
 import kestrel.cli.input.ListingFiles;
 import kestrel.cli.trial.DemoFiles;
 import kestrel.client.BlockingClient;
@@ -30,6 +29,7 @@ import kestrel.protocol.client.Accounts;
 import kestrel.runtime.EventLoop;
 import kestrel.runtime.FolderDisk;
 import kestrel.runtime.LoopThread;
+import kestrel.runtime.Wait;
 
 /**
  * Runs a tiny cluster and the commands in one JVM, in a folder that the caller provides and deletes. The launcher does

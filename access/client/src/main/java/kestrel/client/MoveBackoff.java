@@ -17,15 +17,15 @@ final class MoveBackoff {
     private long movedNanos;
 
     void onMove(long nowNanos) {
-        moves = isCalm(nowNanos) ? 1 : moves + 1;
+        moves = isSettled(nowNanos) ? 1 : moves + 1;
         movedNanos = nowNanos;
     }
 
     long waitNanos(long nowNanos) {
-        return isCalm(nowNanos) ? 0 : waitNanos();
+        return isSettled(nowNanos) ? 0 : waitNanos();
     }
 
-    private boolean isCalm(long nowNanos) {
+    private boolean isSettled(long nowNanos) {
         return moves == 0 || nowNanos - movedNanos > CALM_NANOS + waitNanos();
     }
 

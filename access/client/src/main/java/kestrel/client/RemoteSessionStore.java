@@ -69,7 +69,7 @@ public final class RemoteSessionStore {
 
     /** Whether it holds only the number of the partition that has the real one. */
     public boolean isRedirect() {
-        return opened.end() == SessionStoreCall.SIGNPOST_BYTES;
+        return opened.end() == SessionStoreCall.REDIRECT_BYTES;
     }
 
     public boolean mayBecomeRedirect() {

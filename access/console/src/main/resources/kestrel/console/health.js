@@ -53,7 +53,7 @@ function weakness(state) {
   const away = those(process => process.state !== 'live');
   if (away.length) return `Trading goes on without ${names(away)}`;
   const sick = those(process => process.sick);
-  if (sick.length) return sick.length > 1 ? `${names(sick)} are sick` : `${names(sick)} is sick: ${sick[0].sick}`;
+  if (sick.length) return sick.length > 1 ? `${names(sick)} are degraded` : `${names(sick)} is degraded: ${sick[0].sick}`;
   const added = state.processes.find(process => isBeingAdded(process, state));
   if (added) return `Trading goes on while partition ${added.partition} is being added`;
   const cut = those(process => process.unreachable_partitions || process.unreachable_shards);
@@ -104,8 +104,8 @@ export function changesBetween(before, now, passedMillis) {
     const restarted = process.uptime_ms < old?.uptime_ms + Math.max(0, passedMillis - UPTIME_SLACK_MILLIS);
     if (old?.state !== process.state) changes.push([process.state, `${process.name} is ${STATE_WORDS[process.state]}`]);
     else if (restarted) changes.push(['warn', `${process.name} has restarted`]);
-    if (process.sick && process.sick !== old?.sick) changes.push(['warn', `${process.name} is sick: ${process.sick}`]);
-    else if (old?.sick && !process.sick && process.state === 'live') changes.push(['good', `${process.name} is no longer sick`]);
+    if (process.sick && process.sick !== old?.sick) changes.push(['warn', `${process.name} is degraded: ${process.sick}`]);
+    else if (old?.sick && !process.sick && process.state === 'live') changes.push(['good', `${process.name} is no longer degraded`]);
     if (process.leader && !old?.leader) elections.push(['blue', `${process.name} leads`]);
   }
   return [...changes, ...restrictionChanges(before, now), ...elections];

@@ -31,7 +31,7 @@ function facts(process, rates) {
 
 function card(process, rates, unseen, partitioned) {
   const isOutline = process.address == null;
-  const state = unseen ? 'unknown' : process.sick && process.state === 'live' ? 'sick' : process.state;
+  const state = unseen ? 'unknown' : process.sick && process.state === 'live' ? 'degraded' : process.state;
   const budget = process.disk_budget_bytes ? `, disk budget ${bytes(process.disk_budget_bytes)}` : '';
   return html('div', {class: `card ${state}`, 'data-process': process.name, title: isOutline ? '' : process.address + budget},
     html('div', {class: 'name'},

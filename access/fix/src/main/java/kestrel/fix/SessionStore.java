@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class SessionStore {
     /** A stall keeps a session store far below this, unless the client draws answers out of turn. */
-    static final long MAX_BYTES = SessionStoreCall.MAX_TAPE_BYTES / 4 * 3;
+    static final long MAX_BYTES = SessionStoreCall.MAX_STORE_BYTES / 4 * 3;
 
     private static final SessionStoreRecord[] KINDS = SessionStoreRecord.values();
 

@@ -19,7 +19,7 @@ public final class BugNotes {
             nextNanos = platform.nanos() + GAP_NANOS;
             StringWriter trace = new StringWriter();
             bug.printStackTrace(new PrintWriter(trace));
-            platform.note("a door failed on a request: " + trace);
+            platform.note("an API failed on a request: " + trace);
         }
     }
 }

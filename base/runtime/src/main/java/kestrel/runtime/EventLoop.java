@@ -44,9 +44,9 @@ public final class EventLoop implements Platform, AutoCloseable {
     private static final long LINGER_NANOS = 5_000_000;
 
     /** With fewer, the kernel and the workers need all that the loop leaves. */
-    private static final int LEAST_CORES_FOR_PARTNER = 6;
+    private static final int LEAST_CORES_TO_OFFLOAD = 6;
     /** For a process that shares its host with no other of its cluster. */
-    private static final int LEAST_OWN_CORES_FOR_PARTNER = 4;
+    private static final int LEAST_OWN_CORES_TO_OFFLOAD = 4;
     /** Beyond those. It helps only if a core is idle whenever it wakes. */
     private static final int CORES_FOR_SPARE_THREAD = 2;
     /** Read once, because the parallel collector's answer moves as it resizes its spaces. */
@@ -91,7 +91,7 @@ public final class EventLoop implements Platform, AutoCloseable {
     private @Nullable Starvation starvation;
     private @Nullable ProcessorWatch processor;
     private boolean mayStarve;
-    private int leastCoresForOffloadThread = LEAST_CORES_FOR_PARTNER;
+    private int leastCoresForOffloadThread = LEAST_CORES_TO_OFFLOAD;
     private volatile boolean ownsCore;
     private volatile boolean isAwaited = true;
     private volatile boolean stopping;
@@ -253,7 +253,7 @@ public final class EventLoop implements Platform, AutoCloseable {
 
     /** Says that no other busy process of the cluster runs on this host. Call it before any offload thread is made. */
     public void useWholeHost() {
-        leastCoresForOffloadThread = LEAST_OWN_CORES_FOR_PARTNER;
+        leastCoresForOffloadThread = LEAST_OWN_CORES_TO_OFFLOAD;
     }
 
     /** Starts to measure {@link #starvedShare}. Call it on the loop's thread. */

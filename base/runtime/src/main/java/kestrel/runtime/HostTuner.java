@@ -44,7 +44,7 @@ public final class HostTuner {
         admitThisThread(yields ? PinnableThread.Kind.YIELDING_LOOP : PinnableThread.Kind.LOOP, loop.poller());
         for (RealOffloadThread offloadThread : loop.offloadThreads()) {
             offloadThread.run(
-                    OffloadThread.Task.BACKGROUND, () -> admitThisThread(PinnableThread.Kind.PARTNER, offloadThread));
+                    OffloadThread.Task.BACKGROUND, () -> admitThisThread(PinnableThread.Kind.OFFLOAD, offloadThread));
         }
         for (Worker worker : loop.urgentWorkers()) {
             worker.submit(() -> admitThisThread(PinnableThread.Kind.WORKER, null), () -> {});

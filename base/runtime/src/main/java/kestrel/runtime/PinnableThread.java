@@ -15,7 +15,7 @@ final class PinnableThread {
         /** One of dozens, which by polling would crowd out the rest unless it needs most of a core anyway. */
         CROWDED_LOOP(0.8, 0.4),
         /** A loop's offload thread. It is as busy as the work that clients wait for, whichever thread does that. */
-        PARTNER(0.1, 0.04),
+        OFFLOAD(0.1, 0.04),
         /** It mostly waits for the disk, but wakes three times for each sync. */
         WORKER(0.03, 0.01);
 

@@ -23,7 +23,7 @@ class RealOffloadThreadTest {
     @Test
     void tasksRunInOrderAndSeeEachOthersWritesOnEitherThread() {
         try (EventLoop loop = new EventLoop()) {
-            RealOffloadThread offloadThread = new RealOffloadThread(loop, "partner");
+            RealOffloadThread offloadThread = new RealOffloadThread(loop, "offload");
             SplittableRandom random = new SplittableRandom(1);
             for (int i = 0; i < TASKS; i++) {
                 long before = i;
@@ -49,7 +49,7 @@ class RealOffloadThreadTest {
     @Test
     void aTaskThatThrowsStopsTheProcessAndNothingRunsAfterIt() {
         try (EventLoop loop = new EventLoop()) {
-            RealOffloadThread offloadThread = new RealOffloadThread(loop, "partner");
+            RealOffloadThread offloadThread = new RealOffloadThread(loop, "offload");
             offloadThread.run(Task.LARGE, () -> {
                 throw new ArithmeticException("a balance overflowed");
             });

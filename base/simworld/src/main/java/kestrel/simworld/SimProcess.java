@@ -62,7 +62,8 @@ final class SimProcess implements Platform, Network {
     @Override
     public void requireOwnThread() {
         if (inTask) {
-            throw new WrongThreadException("a task of a worker or a partner uses what belongs to the process's thread");
+            throw new WrongThreadException(
+                    "a task of a worker or an offload thread uses what belongs to the process's thread");
         }
     }
 

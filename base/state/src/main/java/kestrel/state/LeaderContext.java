@@ -116,7 +116,7 @@ public interface LeaderContext {
     Reason pressure();
 
     /** Whether, for want of disk, the frame holds back messages of this connection, or others of the key for a moment. A timer's renewal may be among them. */
-    default boolean isRationing(long keyTag, int origin, long connection) {
+    default boolean isHeldByQuota(long keyTag, int origin, long connection) {
         return false;
     }
 

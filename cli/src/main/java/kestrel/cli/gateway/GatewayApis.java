@@ -30,7 +30,7 @@ public final class GatewayApis {
                 node::holdsLease,
                 node::isCutFrom,
                 failure -> gateway.post(() -> {
-                    throw new IllegalStateException("a door has failed: " + failure, failure);
+                    throw new IllegalStateException("an API has failed: " + failure, failure);
                 }),
                 loop -> {
                     loop.linkTo(gateway);

@@ -98,18 +98,18 @@ public final class ArchiveCommand implements Runnable {
             where = used.map(bucket -> upload(folder, bucket))
                     .orElse(folder.archiveDir().toString());
         }
-        if (place.open() instanceof RestoredArchiveDisk heir) {
+        if (place.open() instanceof RestoredArchiveDisk restored) {
             List<String> needed = Stream.concat(
-                            heir.pendingFolders().stream(),
-                            heir.damagedFiles().stream().map(file -> "a sound copy of " + file))
+                            restored.pendingFolders().stream(),
+                            restored.damagedFiles().stream().map(file -> "a sound copy of " + file))
                     .toList();
             if (!needed.isEmpty()) {
                 System.out.println("the old archive is still needed, for " + String.join(", ", needed));
             }
         }
         // After the switch, since a venue whose ledger has a gap for good must be able to move too.
-        if (!(place.open() instanceof RestoredArchiveDisk heir
-                && heir.pendingFolders().contains(ArchivePlace.LEDGER))) {
+        if (!(place.open() instanceof RestoredArchiveDisk restored
+                && restored.pendingFolders().contains(ArchivePlace.LEDGER))) {
             place.bucket().ifPresent(bucket -> new BucketMove(folder, bucket).requireWholeLedger());
         }
         System.out.println("the archive is in " + where);

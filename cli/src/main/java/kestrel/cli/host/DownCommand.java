@@ -25,7 +25,7 @@ public final class DownCommand implements Runnable {
         if (!behind.isEmpty()) {
             throw new CommandException(String.join(", ", behind)
                     + " could not archive all that follows the last backup, so a restore may stop short; keep the data folders,"
-                    + " run kestrel up, and mend the archive or take a new backup. See "
+                    + " run kestrel up, and repair the archive or take a new backup. See "
                     + folder.outputFile(behind.getFirst()));
         }
     }

@@ -79,7 +79,7 @@ public final class StatusCommand implements Runnable {
         for (ProcessState state : states) {
             Degradation degradation = state.degradation();
             if (degradation != null) {
-                lines.append("\n").append(state.name()).append(" is sick: ").append(degradation.describe());
+                lines.append("\n").append(state.name()).append(" is degraded: ").append(degradation.describe());
             }
         }
         return lines.isEmpty() ? "" : "\n" + lines;
@@ -219,7 +219,7 @@ public final class StatusCommand implements Runnable {
         into.put("name", service.service())
                 .put("live", service.live())
                 .put("whole", service.whole())
-                .put("hole", service.wholeness().isHole() ? service.wholeness().describe(service.service()) : null)
+                .put("hole", service.integrity().isHole() ? service.integrity().describe(service.service()) : null)
                 .put("dead_end", service.deadEnd().isEmpty() ? null : service.deadEnd())
                 .put("waits_for", service.waitsFor().isEmpty() ? null : service.waitsFor())
                 .put("log_start", service.start())

@@ -49,7 +49,7 @@ public final class RunOptions {
     @Option(
             names = "--rate",
             paramLabel = "R",
-            description = "Mean messages a second. Default: 300000, or less through another door.")
+            description = "Mean messages a second. Default: 300000, or less through another API.")
     @Nullable
     Long rate;
 
@@ -119,7 +119,7 @@ public final class RunOptions {
             throw new CommandException("--workload: " + e.getMessage(), e);
         }
         if (breaker && api != ApiKind.BINARY) {
-            throw new CommandException("--breaker is checked only through the binary door");
+            throw new CommandException("--breaker is checked only through the binary API");
         }
         settings.api = api;
         settings.rate = rate == null ? api.defaultRate() : rate;

@@ -22,7 +22,7 @@ final class ApiDrill {
     /** The accounts from here on are the APIs'. They get a market maker each. */
     static final long FIRST_ACCOUNT = Script.ACCOUNTS * 7 / 10 + 1;
 
-    private static final List<ApiKind> DOORS = List.of(ApiKind.FIX, ApiKind.WEBSOCKET, ApiKind.HTTP);
+    private static final List<ApiKind> APIS = List.of(ApiKind.FIX, ApiKind.WEBSOCKET, ApiKind.HTTP);
     private static final int MAX_OUTSTANDING = 200;
     /** Each takes a connection. */
     private static final int MAX_OUTSTANDING_POSTS = 16;
@@ -49,14 +49,14 @@ final class ApiDrill {
     ApiDrill(EventLoop loop, ClusterFolder folder, Listing listing, Client reader) {
         ApiEndpoints endpoints = new ApiEndpoints(ApiKind.ALL, folder, folder.members(Role.GATEWAY), listing);
         int gateways = folder.gateways().size();
-        accountsEach = Math.ceilDiv(Script.ACCOUNTS - FIRST_ACCOUNT + 1, DOORS.size() * gateways);
-        for (int i = 0; i < DOORS.size() * gateways; i++) {
+        accountsEach = Math.ceilDiv(Script.ACCOUNTS - FIRST_ACCOUNT + 1, APIS.size() * gateways);
+        for (int i = 0; i < APIS.size() * gateways; i++) {
             int number = i;
             long first = FIRST_ACCOUNT + i * accountsEach;
             Accounts.Slice accounts = new Accounts.Slice(first, first + accountsEach - 1, 1, 0);
             ClientContext clientContext = new ClientContext(
                     loop, i, accounts, report -> onReport(number, report), () -> reader, () -> reader, endOfTurn::add);
-            traders.add(new Trader(DOORS.get(i / gateways), endpoints, clientContext));
+            traders.add(new Trader(APIS.get(i / gateways), endpoints, clientContext));
         }
     }
 

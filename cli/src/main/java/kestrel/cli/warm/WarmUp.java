@@ -6,7 +6,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
-import kestrel.bench.Wait;
 import kestrel.cluster.Cluster;
 import kestrel.cluster.ClusterFolder;
 import kestrel.cluster.CommandException;
@@ -20,6 +19,7 @@ import kestrel.pipeline.health.Warming;
 import kestrel.pipeline.spec.ProcessSpec;
 import kestrel.pipeline.spec.Role;
 import kestrel.runtime.EventLoop;
+import kestrel.runtime.Wait;
 
 /**
  * When processes warm up. They serve from the start in any case, and a failed warm-up costs only speed.

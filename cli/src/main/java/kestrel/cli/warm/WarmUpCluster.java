@@ -14,11 +14,11 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
-import kestrel.bench.Wait;
 import kestrel.cluster.ClusterFolder;
 import kestrel.cluster.CommandException;
 import kestrel.cluster.JavaCommand;
 import kestrel.cluster.NativeFolder;
+import kestrel.runtime.Wait;
 
 /**
  * A cluster that exists only so that code gets run. It lives in a temporary folder, and in a JVM of its own, the

@@ -12,7 +12,6 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
-import kestrel.bench.Wait;
 import kestrel.cluster.ClusterFolder;
 import kestrel.cluster.CommandException;
 import kestrel.cluster.LocalProcesses;
@@ -20,6 +19,7 @@ import kestrel.pipeline.spec.ClusterSpec;
 import kestrel.protocol.Listing;
 import kestrel.runtime.EventLoop;
 import kestrel.runtime.LoopThread;
+import kestrel.runtime.Wait;
 
 /**
  * The JVM of a {@link WarmUpCluster}. It plays the processes that nobody else does, and sends traffic and passes the lead

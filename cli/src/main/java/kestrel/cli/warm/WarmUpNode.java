@@ -11,7 +11,6 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import kestrel.apis.ApiServers;
-import kestrel.bench.Wait;
 import kestrel.cli.gateway.GatewayApis;
 import kestrel.cluster.ClusterFolder;
 import kestrel.cluster.ProcessLock;
@@ -20,6 +19,7 @@ import kestrel.pipeline.health.ProcessStatus;
 import kestrel.pipeline.spec.Role;
 import kestrel.runtime.EventLoop;
 import kestrel.runtime.LoopThread;
+import kestrel.runtime.Wait;
 
 /** A process of a throwaway cluster, on threads of its own. It shares nothing but code with the real one beside it. */
 final class WarmUpNode {

@@ -5,14 +5,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import kestrel.bench.Wait;
+import kestrel.runtime.Wait;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
 @Timeout(180)
 class ApiDrillTest {
     private static final Duration PATIENCE = Duration.ofSeconds(60);
-    private static final List<String> DOOR_THREADS = List.of("fix-0", "http-0");
+    private static final List<String> API_THREADS = List.of("fix-0", "http-0");
 
     /** An API starts its threads only for a connection, and the drill connects once its accounts are funded. */
     @Test
@@ -22,11 +22,11 @@ class ApiDrillTest {
                 new WarmUpCluster(new Script(false, 1, 2000, PATIENCE, List.of("gateway-0")), false)) {
             played = CompletableFuture.runAsync(
                     () -> WarmUpNode.play(throwaway.part("gateway-0"), () -> false, _ -> {}));
-            assertThat(Wait.until(PATIENCE, () -> threads().containsAll(DOOR_THREADS)))
+            assertThat(Wait.until(PATIENCE, () -> threads().containsAll(API_THREADS)))
                     .isTrue();
         }
         played.join();
-        assertThat(threads()).doesNotContainAnyElementsOf(DOOR_THREADS).doesNotContain("api-accepts", "stand-in");
+        assertThat(threads()).doesNotContainAnyElementsOf(API_THREADS).doesNotContain("api-accepts", "stand-in");
     }
 
     private static List<String> threads() {

@@ -50,7 +50,7 @@ final class OrderIndexer {
             if (log != null
                     && ServiceNames.isShard(service)
                     && source.isLive()
-                    && source.store().hasWholeLog()
+                    && source.store().hasVerifiedLog()
                     && host.tuning().recordMicros() > 0) {
                 long stored = log.stored();
                 long count = stored / log.options().segmentBytes();

@@ -34,7 +34,7 @@ public final class Snapshots {
 
     private final Folder folder;
     private final Consumer<String> onDamage;
-    private final SnapshotLeases loans = new SnapshotLeases();
+    private final SnapshotLeases leases = new SnapshotLeases();
     private volatile List<Kept> kept = List.of();
     private long nextNumber = 1;
 
@@ -135,25 +135,25 @@ public final class Snapshots {
             surplus.add(all.remove(keepsOldest && all.size() == KEPT + 1 ? 1 : 0));
         }
         kept = List.copyOf(all);
-        surplus.removeIf(loans::holds);
+        surplus.removeIf(leases::holds);
         discard(surplus);
     }
 
     /** Finds a snapshot for another process, by its number or with zero the newest, and keeps its file until a time. */
     public Optional<Kept> lend(long number, long untilNanos) {
-        return loans.lend(kept, number, untilNanos);
+        return leases.lend(kept, number, untilNanos);
     }
 
     /** Has the worker delete the files that were left only for other processes. */
-    public void endLoans(long nowNanos, Worker worker) {
-        List<Kept> over = loans.expire(nowNanos);
+    public void endLeases(long nowNanos, Worker worker) {
+        List<Kept> over = leases.expire(nowNanos);
         if (!over.isEmpty()) {
             worker.submit(() -> discard(over), () -> {});
         }
     }
 
     public long diskBytes() {
-        long bytes = loans.bytes();
+        long bytes = leases.bytes();
         for (Kept snapshot : kept) {
             bytes += snapshot.bytes();
         }

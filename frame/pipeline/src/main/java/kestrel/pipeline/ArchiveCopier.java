@@ -153,7 +153,9 @@ final class ArchiveCopier {
             // A ledger that is still being filled in could be sent entries that it is about to replace.
             copyNext(
                     log,
-                    !isLedger || store.hasWholeLog() ? plan(log, copiedUpTo(nowNanos, log), auditors.isEmpty()) : null);
+                    !isLedger || store.hasVerifiedLog()
+                            ? plan(log, copiedUpTo(nowNanos, log), auditors.isEmpty())
+                            : null);
         }
         return busy ? Agent.IDLE : dueAt;
     }
@@ -306,7 +308,7 @@ final class ArchiveCopier {
             }
             case Result.Unreadable(long position) -> {
                 // A log that is still being filled in would look like a failure of the archive.
-                if (!store.hasWholeLog()) {
+                if (!store.hasVerifiedLog()) {
                     return;
                 }
                 store.suspectDamage();

@@ -49,6 +49,6 @@ record ArchiveFinisher(Host host, Store<?> store, ArchiveCopier copier, ArchiveS
                     .note("the archive is damaged or missing at position " + gap + ", so a restore would stop short");
         }
         // Another member archives what a new one has yet to fill in.
-        return gap == ArchiveReader.NO_GAP && !store.hasWholeLog();
+        return gap == ArchiveReader.NO_GAP && !store.hasVerifiedLog();
     }
 }

@@ -278,7 +278,7 @@ final class ArchiveScrubber {
     /** An archive that need not start at the log's origin starts where the earliest copy's does. */
     private void begin(long nowNanos, ArchivePolicy policy, Log log, long end) {
         Cursor origin = store.origin();
-        if (origin == null || !(policy.forGood() || store.hasWholeLog())) {
+        if (origin == null || !(policy.forGood() || store.hasVerifiedLog())) {
             dueAt = MaintenanceSchedule.nextTick(nowNanos);
             return;
         }

@@ -83,7 +83,7 @@ public final class ArchiveWatch {
         if (hung != was) {
             platform.note(
                     hung
-                            ? "the archive has not answered for half a minute; what it lacks stays here until it does, so mend its storage"
+                            ? "the archive has not answered for half a minute; what it lacks stays here until it does, so repair its storage"
                             : "the archive answers again");
         }
         while (hung && !auditors.isEmpty()) {

@@ -138,17 +138,17 @@ final class Archiver {
     /** See {@link Store#confirmsLack}. */
     boolean confirmsLack(Log log, List<Long> holes) {
         holes.forEach(scrubber::suspect);
-        return wholeness(log).isWhole() && holes.stream().noneMatch(scrubber::expects);
+        return integrity(log).isVerified() && holes.stream().noneMatch(scrubber::expects);
     }
 
     /** For a log that is whole. */
-    ReplicaIntegrity wholeness(Log log) {
+    ReplicaIntegrity integrity(Log log) {
         ArchivePolicy policy = policy();
         if (policy == null) {
             return ReplicaIntegrity.ARCHIVE_UNCHECKED;
         }
         if (needsNothing(policy)) {
-            return ReplicaIntegrity.WHOLE;
+            return ReplicaIntegrity.VERIFIED;
         }
         boolean cannotWrite =
                 isLedger ? copier.failure() instanceof ArchiveCopier.Result.Away : copier.failure() != null;
@@ -158,7 +158,7 @@ final class Archiver {
         if (scrubber.verified() < log.start()) {
             return ReplicaIntegrity.ARCHIVE_UNCHECKED;
         }
-        return scrubber.hasGap() ? ReplicaIntegrity.ARCHIVE_LOSS : ReplicaIntegrity.WHOLE;
+        return scrubber.hasGap() ? ReplicaIntegrity.ARCHIVE_LOSS : ReplicaIntegrity.VERIFIED;
     }
 
     List<Hole> lost() {

@@ -369,7 +369,7 @@ public final class Host {
         }
         // After a restart all logs are checked side by side, and share the pace.
         long allBytes = sources().stream()
-                .filter(source -> source.isLive() && !source.store().wholeness().hasLog())
+                .filter(source -> source.isLive() && !source.store().integrity().hasLog())
                 .mapToLong(source -> source.store().diskBytes())
                 .sum();
         long hurry =

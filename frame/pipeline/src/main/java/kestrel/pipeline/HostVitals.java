@@ -44,7 +44,7 @@ public final class HostVitals {
         Store<?> store = source.store();
         String service = store.service();
         out.add(Vital.SERVICE_LIVE, service, source.isLive());
-        out.add(Vital.SERVICE_WHOLE, service, store.isWhole());
+        out.add(Vital.SERVICE_WHOLE, service, store.isVerified());
         out.add(Vital.SERVICE_DISK_BYTES, service, store.diskBytes());
         Log log = store.log();
         if (log == null) {

@@ -27,7 +27,7 @@ final class ReplicaFileServer {
     static final int LACKING = 3;
     private static final int PIECE_BYTES = 1 << 20;
     /** How long a snapshot waits for the question for its next piece, while newer ones take its place. */
-    private static final long LOAN_NANOS = 10_000_000_000L;
+    private static final long LEASE_NANOS = 10_000_000_000L;
 
     private final Host host;
     // Only the read worker fills it.
@@ -72,7 +72,7 @@ final class ReplicaFileServer {
                 out -> {
                     if (out.isEmpty()
                             && position < limit
-                            && source.store().wholeness().hasLog()) {
+                            && source.store().integrity().hasLog()) {
                         source.store().suspectDamage();
                     }
                     answer.accept(out);
@@ -131,7 +131,7 @@ final class ReplicaFileServer {
             }
             send(out, answer);
         };
-        if (log == null || store.archiver == null || !store.wholeness().hasLog() || from.position() >= log.start()) {
+        if (log == null || store.archiver == null || !store.integrity().hasLog() || from.position() >= log.start()) {
             tell.accept(null);
         } else {
             store.archiver.access.lookPast(from, log, tell);
@@ -174,7 +174,7 @@ final class ReplicaFileServer {
         Snapshots snapshots = source == null ? null : source.store().snapshots();
         Optional<Snapshots.Kept> wanted = snapshots == null
                 ? Optional.empty()
-                : snapshots.lend(number, host.platform().nanos() + LOAN_NANOS);
+                : snapshots.lend(number, host.platform().nanos() + LEASE_NANOS);
         if (snapshots == null || wanted.isEmpty()) {
             answer.accept(new Encoder());
         } else {

@@ -51,7 +51,7 @@ final class Scrubber {
     }
 
     /** Whether a pass has finished since the log was opened, and no damage has been found since. */
-    boolean isWhole() {
+    boolean isVerified() {
         return whole && log.knowsStart();
     }
 

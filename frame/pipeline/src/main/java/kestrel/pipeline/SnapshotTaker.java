@@ -95,11 +95,11 @@ final class SnapshotTaker<M extends StateMachine> {
         long start = log.start();
         long kept = end;
         long nextFallback = files.newestEnd();
-        boolean wasWhole = scrubber.isWhole();
+        boolean wasVerified = scrubber.isVerified();
         boolean suspect = scrubber.mayRegenerateBefore(nextFallback);
         Supplier<Boolean> add = () -> {
             boolean intact = kept - nextFallback >= tail.bytes() || tail.save(log.segments(), start, kept);
-            boolean newDamage = wasWhole && !intact;
+            boolean newDamage = wasVerified && !intact;
             files.add(folder.file(WRITING), !owner.holdsChoices() && (suspect || newDamage));
             return newDamage;
         };

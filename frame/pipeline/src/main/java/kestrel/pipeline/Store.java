@@ -151,7 +151,7 @@ public final class Store<M extends StateMachine> {
      * The archive holds nothing that upstream could still give.
      */
     public SnapshotHeader covered() {
-        SnapshotHeader fallback = snapshots == null || !wholeness().hasLog() ? null : snapshots.fallback();
+        SnapshotHeader fallback = snapshots == null || !integrity().hasLog() ? null : snapshots.fallback();
         return fallback != null ? fallback : SnapshotHeader.empty(owner.inputCount());
     }
 
@@ -177,7 +177,7 @@ public final class Store<M extends StateMachine> {
             taker.startIfDue(nowNanos, snapshots);
             retention.tick(nowNanos, log, fallbackEnd());
             trim(log);
-            snapshots.endLoans(nowNanos, host.snapshotWorker);
+            snapshots.endLeases(nowNanos, host.snapshotWorker);
         }
         long due = Math.min(tickAt, scrubber.step(nowNanos));
         return archiver == null ? due : Math.min(due, archiver.step(nowNanos, log));
@@ -320,7 +320,7 @@ public final class Store<M extends StateMachine> {
         return new ServiceStatus(
                 service,
                 source.isLive(),
-                wholeness(),
+                integrity(),
                 archiver == null ? List.of() : archiver.lost(),
                 log == null ? 0 : log.start(),
                 log == null ? 0 : source.visible(),
@@ -394,7 +394,7 @@ public final class Store<M extends StateMachine> {
     public boolean confirmsLack(List<Long> holes) {
         Log current = log;
         return current != null
-                && hasWholeLog()
+                && hasVerifiedLog()
                 && holes.stream().allMatch(hole -> hole < current.start())
                 && (archiver == null || archiver.confirmsLack(current, holes))
                 && peers().stream().filter(this::isRetiredPeer).allMatch(this::hasConsidered);
@@ -517,13 +517,13 @@ public final class Store<M extends StateMachine> {
     }
 
     /** Whether this copy could do without the others. */
-    public boolean isWhole() {
-        return wholeness().isWhole();
+    public boolean isVerified() {
+        return integrity().isVerified();
     }
 
     /** The same, for a retired twin, whose record may reach further back than any other's. Call it until it can. */
     boolean canSpare(String retiredTwin) {
-        return hasConsidered(retiredTwin) && isWhole();
+        return hasConsidered(retiredTwin) && isVerified();
     }
 
     private boolean hasConsidered(String retiredTwin) {
@@ -531,23 +531,23 @@ public final class Store<M extends StateMachine> {
     }
 
     /** Whether its log has been read back, with no damage found since. */
-    public boolean hasWholeLog() {
-        return scrubber != null && scrubber.isWhole();
+    public boolean hasVerifiedLog() {
+        return scrubber != null && scrubber.isVerified();
     }
 
     /** Whether what consumers cannot read now may yet be repaired. */
     public boolean isRepairing() {
-        return isArchived() ? !isWhole() : !wholeness().hasLog();
+        return isArchived() ? !isVerified() : !integrity().hasLog();
     }
 
-    public ReplicaIntegrity wholeness() {
+    public ReplicaIntegrity integrity() {
         if (log == null || scrubber == null) {
             return ReplicaIntegrity.LOG_UNCHECKED;
         }
-        if (!scrubber.isWhole() || !schedule.hasFirst()) {
+        if (!scrubber.isVerified() || !schedule.hasFirst()) {
             return scrubber.hasHole() ? ReplicaIntegrity.LOG_HOLE : ReplicaIntegrity.LOG_UNCHECKED;
         }
-        return archiver == null ? ReplicaIntegrity.WHOLE : archiver.wholeness(log);
+        return archiver == null ? ReplicaIntegrity.VERIFIED : archiver.integrity(log);
     }
 
     /** The log is read from the newest snapshot's position while that snapshot loads, since it is nearly always intact. */

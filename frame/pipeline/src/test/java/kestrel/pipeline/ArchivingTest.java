@@ -79,9 +79,9 @@ class ArchivingTest {
 
         rig.tune(Rig.TINY.with(Setting.SCRUB_INTERVAL_MS, 15_000));
         start(false);
-        awaitAll(ReplicaIntegrity.WHOLE);
+        awaitAll(ReplicaIntegrity.VERIFIED);
         assertThat(Arrays.equals(ofA.readAll(old), intact))
-                .as("mended by the first pass")
+                .as("repaired by the first pass")
                 .isEqualTo(losesFile);
         rig.await(() -> new Segments(new Folder(ofA, "ledger", 1))
                         .scan(Cursor.START, Long.MAX_VALUE, new Block(512))
@@ -105,20 +105,20 @@ class ArchivingTest {
             ofA.flipBit(ofA.files("ledger").get(40), Segments.HEADER_BYTES + 50, 0);
         }
         rig.tune(Rig.TINY.with(Setting.SCRUB_INTERVAL_MS, 600_000));
-        ReplicaIntegrity wanted = damaged ? ReplicaIntegrity.ARCHIVE_HOLE : ReplicaIntegrity.WHOLE;
+        ReplicaIntegrity wanted = damaged ? ReplicaIntegrity.ARCHIVE_HOLE : ReplicaIntegrity.VERIFIED;
 
         StampLog first = rig.twin("a", ofA);
         rig.world.host("a").post(() -> first.store().suspectDamage(old + 200));
-        rig.await(() -> first.status().whole() || first.status().wholeness().isHole());
-        assertThat(first.status().wholeness()).isEqualTo(wanted);
+        rig.await(() -> first.status().whole() || first.status().integrity().isHole());
+        assertThat(first.status().integrity()).isEqualTo(wanted);
         rig.runMillis(1000);
         stop();
 
         StampLog second = rig.twin("a", ofA);
         rig.runMillis(5000);
-        assertThat(second.status().wholeness()).isEqualTo(wanted);
+        assertThat(second.status().integrity()).isEqualTo(wanted);
         twins = List.of(second, rig.twin("b", ofB));
-        awaitAll(ReplicaIntegrity.WHOLE);
+        awaitAll(ReplicaIntegrity.VERIFIED);
     }
 
     @Test
@@ -197,7 +197,7 @@ class ArchivingTest {
 
         rig.runMillis(40_000);
         assertThat(verdicts).containsExactly("", Damage.UNREACHABLE);
-        assertThat(twins.getFirst().status().wholeness()).isEqualTo(ReplicaIntegrity.ARCHIVE_HOLE);
+        assertThat(twins.getFirst().status().integrity()).isEqualTo(ReplicaIntegrity.ARCHIVE_HOLE);
 
         ofA.syncTakesUpTo(Duration.ofMillis(1));
         rig.runMillis(Duration.ofMinutes(40).toMillis());
@@ -251,7 +251,7 @@ class ArchivingTest {
         record();
         assertThat(ofA.files("ledger")).isEqualTo(held);
         assertThat(twins.getFirst().status().start()).isEqualTo(trimmed);
-        assertThat(twins).allMatch(twin -> twin.status().wholeness() == ReplicaIntegrity.ARCHIVE_HOLE);
+        assertThat(twins).allMatch(twin -> twin.status().integrity() == ReplicaIntegrity.ARCHIVE_HOLE);
 
         ofA.restore(storage);
         awaitTrimming();
@@ -302,7 +302,7 @@ class ArchivingTest {
         ofA.flipBit(file, Segments.HEADER_BYTES + 400, 0);
 
         start(false);
-        awaitAll(ReplicaIntegrity.WHOLE);
+        awaitAll(ReplicaIntegrity.VERIFIED);
     }
 
     @ParameterizedTest
@@ -329,7 +329,7 @@ class ArchivingTest {
         assertThat(sizes(ofB)).isEqualTo(sizes);
 
         ofA.create(lost).write(0, bytes, 0, bytes.length);
-        awaitAll(ReplicaIntegrity.WHOLE);
+        awaitAll(ReplicaIntegrity.VERIFIED);
     }
 
     @Test
@@ -346,7 +346,7 @@ class ArchivingTest {
         assertThat(twins).noneMatch(twin -> twin.status().whole());
 
         ofB.restore(storage);
-        awaitAll(ReplicaIntegrity.WHOLE);
+        awaitAll(ReplicaIntegrity.VERIFIED);
     }
 
     @Test
@@ -360,7 +360,7 @@ class ArchivingTest {
         ofB.delete(file);
 
         start(false);
-        assertThat(twins.getLast().status().wholeness()).isEqualTo(ReplicaIntegrity.ARCHIVE_HOLE);
+        assertThat(twins.getLast().status().integrity()).isEqualTo(ReplicaIntegrity.ARCHIVE_HOLE);
     }
 
     private void start(boolean shared) {
@@ -399,11 +399,11 @@ class ArchivingTest {
     private void awaitTrimming() {
         rig.await(() -> twins.stream()
                 .allMatch(twin -> twin.status().start() > twin.visible() - 1024
-                        && twin.status().wholeness() == ReplicaIntegrity.WHOLE));
+                        && twin.status().integrity() == ReplicaIntegrity.VERIFIED));
     }
 
     private void awaitAll(ReplicaIntegrity wanted) {
-        rig.await(() -> twins.stream().allMatch(twin -> twin.status().wholeness() == wanted));
+        rig.await(() -> twins.stream().allMatch(twin -> twin.status().integrity() == wanted));
     }
 
     private static Map<String, Integer> sizes(SimDisk archive) {

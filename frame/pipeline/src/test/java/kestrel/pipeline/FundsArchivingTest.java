@@ -55,7 +55,7 @@ class FundsArchivingTest {
 
         assertThat(a().status().start()).isPositive();
         assertThat(readable(ofA, Cursor.START)).isEqualTo(a().visible());
-        awaitAll(ReplicaIntegrity.WHOLE);
+        awaitAll(ReplicaIntegrity.VERIFIED);
         assertThat(verify()).isEmpty();
     }
 
@@ -74,7 +74,7 @@ class FundsArchivingTest {
         assertThat(files(ofA).starts().higher(first(ofA))).isGreaterThan(endOfFirst);
         long kept = first(ofA);
         start(shared);
-        awaitAll(ReplicaIntegrity.WHOLE);
+        awaitAll(ReplicaIntegrity.VERIFIED);
         assertThat(verify()).isEmpty();
         assertThat(first(ofA)).isEqualTo(kept);
         assertThat(vital(Vital.ARCHIVE_DAMAGED)).isZero();
@@ -131,7 +131,7 @@ class FundsArchivingTest {
             trim();
             assertThat(a().visible() - first(ofA)).isBetween(2048L, 2048L + 3 * 533);
         }
-        awaitAll(ReplicaIntegrity.WHOLE);
+        awaitAll(ReplicaIntegrity.VERIFIED);
     }
 
     @Test
@@ -158,7 +158,7 @@ class FundsArchivingTest {
         start(false);
         record(200);
         trim();
-        awaitAll(ReplicaIntegrity.WHOLE);
+        awaitAll(ReplicaIntegrity.VERIFIED);
         assertThat(first(ofA)).isPositive().isEqualTo(start);
         assertThat(verify()).isEmpty();
     }
@@ -175,7 +175,7 @@ class FundsArchivingTest {
         rig.tune(Rig.TINY);
         start(true);
         record(200);
-        awaitAll(ReplicaIntegrity.WHOLE);
+        awaitAll(ReplicaIntegrity.VERIFIED);
         assertThat(readable(ofA, Cursor.START)).isBetween(1L, a().status().start() - 1);
         assertThat(verify()).isEmpty();
     }
@@ -191,7 +191,7 @@ class FundsArchivingTest {
 
         StampLog archiving = rig.member("a", ofA);
 
-        rig.await(() -> archiving.status().wholeness() == ReplicaIntegrity.ARCHIVE_LOSS);
+        rig.await(() -> archiving.status().integrity() == ReplicaIntegrity.ARCHIVE_LOSS);
     }
 
     @ParameterizedTest
@@ -261,7 +261,7 @@ class FundsArchivingTest {
 
         recordOnDay(day + 31);
         assertThat(verify()).isEmpty();
-        awaitAll(ReplicaIntegrity.WHOLE);
+        awaitAll(ReplicaIntegrity.VERIFIED);
     }
 
     @ParameterizedTest
@@ -291,7 +291,7 @@ class FundsArchivingTest {
         awaitAll(ReplicaIntegrity.ARCHIVE_LOSS);
         recordOnDay(33);
         assertThat(verify()).isEmpty();
-        awaitAll(ReplicaIntegrity.WHOLE);
+        awaitAll(ReplicaIntegrity.VERIFIED);
     }
 
     @Test
@@ -311,15 +311,15 @@ class FundsArchivingTest {
                 .map(files(ofA)::path)
                 .forEach(ofA::delete);
         start(true);
-        awaitAll(ReplicaIntegrity.WHOLE);
+        awaitAll(ReplicaIntegrity.VERIFIED);
         assertThat(verify()).isEmpty();
 
         long first = first(ofA);
         ofA.rename(files(ofA).path(first), StampLog.FUNDS + "/elsewhere");
         assertThat(verify()).isEqualTo(Damage.gapAt(first));
-        rig.await(() -> a().status().wholeness() == ReplicaIntegrity.ARCHIVE_LOSS);
+        rig.await(() -> a().status().integrity() == ReplicaIntegrity.ARCHIVE_LOSS);
         ofA.rename(StampLog.FUNDS + "/elsewhere", files(ofA).path(first));
-        awaitAll(ReplicaIntegrity.WHOLE);
+        awaitAll(ReplicaIntegrity.VERIFIED);
     }
 
     @Test
@@ -330,7 +330,7 @@ class FundsArchivingTest {
         rig.tune(Rig.TINY.with(Setting.ARCHIVE_FUNDS_DAYS, 90));
 
         start(true);
-        awaitAll(ReplicaIntegrity.WHOLE);
+        awaitAll(ReplicaIntegrity.VERIFIED);
         assertThat(first(ofA)).isPositive();
         assertThat(verify()).isEmpty();
     }
@@ -350,7 +350,7 @@ class FundsArchivingTest {
             trim();
         }
         assertThat(first(ofA)).isBetween(backups.getFirst() - 512, backups.getFirst());
-        awaitAll(ReplicaIntegrity.WHOLE);
+        awaitAll(ReplicaIntegrity.VERIFIED);
     }
 
     @ParameterizedTest
@@ -397,7 +397,7 @@ class FundsArchivingTest {
 
         members = List.of(rig.member("a", ofA));
         rig.runMillis(3000);
-        assertThat(a().store().hasWholeLog()).isFalse();
+        assertThat(a().store().hasVerifiedLog()).isFalse();
         assertThat(vital(Vital.ARCHIVE_FAILING)).isZero();
     }
 
@@ -431,7 +431,7 @@ class FundsArchivingTest {
         rig.runMillis(40_000);
 
         assertThat(vital(Vital.ARCHIVE_FAILING)).isPositive();
-        assertThat(a().status().wholeness()).isEqualTo(ReplicaIntegrity.ARCHIVE_HOLE);
+        assertThat(a().status().integrity()).isEqualTo(ReplicaIntegrity.ARCHIVE_HOLE);
     }
 
     @Test
@@ -462,7 +462,7 @@ class FundsArchivingTest {
         awaitAll(ReplicaIntegrity.ARCHIVE_LOSS);
         assertThat(verify()).isEqualTo(Damage.gapAt(0));
         backUp();
-        awaitAll(ReplicaIntegrity.WHOLE);
+        awaitAll(ReplicaIntegrity.VERIFIED);
     }
 
     @ParameterizedTest
@@ -570,7 +570,7 @@ class FundsArchivingTest {
     }
 
     private void awaitAll(ReplicaIntegrity wanted) {
-        rig.await(() -> members.stream().allMatch(member -> member.status().wholeness() == wanted));
+        rig.await(() -> members.stream().allMatch(member -> member.status().integrity() == wanted));
     }
 
     private long vital(Vital vital) {

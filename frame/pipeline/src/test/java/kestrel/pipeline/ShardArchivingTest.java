@@ -30,7 +30,7 @@ class ShardArchivingTest {
         StampLog a = start("a");
         record(List.of(a, start("b")));
 
-        assertThat(a.status().wholeness()).isEqualTo(ReplicaIntegrity.ARCHIVE_HOLE);
+        assertThat(a.status().integrity()).isEqualTo(ReplicaIntegrity.ARCHIVE_HOLE);
     }
 
     @Test
@@ -58,7 +58,7 @@ class ShardArchivingTest {
         a.retiredPeers = List.of("c");
         rig.runMillis(15_000);
 
-        assertThat(a.status().wholeness()).isEqualTo(ReplicaIntegrity.WHOLE);
+        assertThat(a.status().integrity()).isEqualTo(ReplicaIntegrity.VERIFIED);
         assertThat(canSpareRetired(a)).isTrue();
     }
 

@@ -141,7 +141,7 @@ class StoreTest {
         StampLog restarted = rig.stampLog("a", "tape");
         rig.stampLog("b", "tape");
         rig.runMillis(3000);
-        assertThat(restarted.status().wholeness()).isEqualTo(ReplicaIntegrity.LOG_HOLE);
+        assertThat(restarted.status().integrity()).isEqualTo(ReplicaIntegrity.LOG_HOLE);
 
         stream.pin(StampLog.CONSUMER, a.visible());
         rig.await(() -> restarted.status().whole());
@@ -206,7 +206,7 @@ class StoreTest {
     @Test
     void repairsTheHeaderOfALogThatHasNoEntry() {
         StampLog empty = rig.stampLog("c", "empty");
-        rig.await(() -> empty.store().isWhole());
+        rig.await(() -> empty.store().isVerified());
         SimDisk own = rig.world.host("c").disk();
         String segment = own.files(Store.logPath("empty")).getFirst();
         byte[] intact = own.readAll(segment);

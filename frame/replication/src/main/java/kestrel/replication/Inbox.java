@@ -41,7 +41,7 @@ final class Inbox {
     private long holdAtNanos = Long.MIN_VALUE;
     private long longSinceNanos = Long.MAX_VALUE;
     private boolean flooded;
-    private boolean isRationed;
+    private boolean isUnderQuota;
     private int taken;
     private int origin;
     private int takenCost;
@@ -62,12 +62,15 @@ final class Inbox {
     }
 
     boolean hasBacklog() {
-        return isRationed || cost >= backlogBytes || bytes >= Math.max(backlogBytes, FLOOD_BYTES) || behind.bytes() > 0;
+        return isUnderQuota
+                || cost >= backlogBytes
+                || bytes >= Math.max(backlogBytes, FLOOD_BYTES)
+                || behind.bytes() > 0;
     }
 
     /** While {@link LogQuota} hold, every message waits by key. */
-    void setRationed(boolean rationed) {
-        isRationed = rationed;
+    void setUnderQuota(boolean underQuota) {
+        isUnderQuota = underQuota;
     }
 
     /** Whether some came before the backlog, and must go before {@link #takeOf} is used. */
@@ -117,21 +120,21 @@ final class Inbox {
 
     /**
      * Call it every turn, and by the time that it returns. It names whom the gateways must hold, as often as that has to be
-     * repeated. Under rations a queue hardly moves, and a key that was held could not cancel, so its connections are held first.
+     * repeated. Under a log quota a queue hardly moves, and a key that was held could not cancel, so its connections are held first.
      */
     long tend(long nowNanos, LongConsumer holdKey, LongConsumer holdConnection) {
         longSinceNanos = bytes() > FLOOD_BYTES ? Math.min(longSinceNanos, nowNanos) : Long.MAX_VALUE;
         flooded = nowNanos - FLOOD_NANOS >= longSinceNanos;
-        if (behind.bytes() <= (isRationed ? FLOOD_BYTES : KEY_SHARE_BYTES)) {
+        if (behind.bytes() <= (isUnderQuota ? FLOOD_BYTES : KEY_SHARE_BYTES)) {
             return Agent.IDLE;
         }
         if (nowNanos >= holdAtNanos) {
             holdAtNanos = nowNanos + KeyHold.REPEAT_NANOS;
-            long share = isRationed
+            long share = isUnderQuota
                     ? MAX_BYTES * 3 / 4 - behind.bytes()
                     : Math.min((MAX_BYTES / 2 - behind.bytes()) / 4, KEY_SHARE_BYTES);
             behind.forEachKeyOver(Math.max(LEAST_SHARE_BYTES, share), holdKey);
-            if (isRationed) {
+            if (isUnderQuota) {
                 behind.forEachConnectionOver(LEAST_SHARE_BYTES, holdConnection);
             }
         }
@@ -152,7 +155,7 @@ final class Inbox {
         if (waitsBehind) {
             early.start(lastSerial, takenUpTo);
             behind.add(from, lastSerial, itsCost, received, early);
-            if (isRationed) {
+            if (isUnderQuota) {
                 // A cancel that went ahead would be charged to nobody, even if it were refused.
                 early.forget();
             }

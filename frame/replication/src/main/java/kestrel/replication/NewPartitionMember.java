@@ -164,7 +164,7 @@ final class NewPartitionMember {
         if (nowNanos >= tickAt) {
             tickAt = nowNanos + MaintenanceSchedule.TICK_NANOS / 2;
             ready = from.hasKeptUp(state.position(), nowNanos)
-                    && store.wholeness().hasLog();
+                    && store.integrity().hasLog();
             // From the fork on no snapshot can stand in for the entries, and the archive may be switched off.
             from.pin(ServiceNames.twin(store.service(), group.name(group.self)), store.settled());
         }

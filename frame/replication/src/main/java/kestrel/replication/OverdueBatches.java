@@ -20,13 +20,13 @@ final class OverdueBatches {
     private static final long NOT_OWED = Long.MAX_VALUE;
 
     private final Leaders leaders;
-    private final FailureDetector triage;
+    private final FailureDetector detector;
     private final long[] owedSince = new long[Long.SIZE];
     private final long[] lastBatchAt = new long[Long.SIZE];
 
-    OverdueBatches(Leaders leaders, FailureDetector triage) {
+    OverdueBatches(Leaders leaders, FailureDetector detector) {
         this.leaders = leaders;
-        this.triage = triage;
+        this.detector = detector;
         Arrays.fill(owedSince, NOT_OWED);
     }
 
@@ -51,7 +51,7 @@ final class OverdueBatches {
             // A leader that hangs or is cut off keeps its link for seconds, which is longer than many timers.
             boolean owesSignOfLife = isGuarded.test(partition)
                     && TimeUnit.NANOSECONDS.toMillis(nowNanos - lastBatchAt[partition]) >= PROBE_MILLIS;
-            if (owesSignOfLife || !triage.isLed(partition)) {
+            if (owesSignOfLife || !detector.isLed(partition)) {
                 owedSince[partition] = Math.min(owedSince[partition], nowNanos);
             }
             if (owesSignOfLife || millis(partition, nowNanos) >= PROBE_MILLIS) {

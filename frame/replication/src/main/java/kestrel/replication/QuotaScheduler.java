@@ -50,7 +50,7 @@ final class QuotaScheduler {
                 && log.log.end() - log.log.start() >= group.host.diskBytes() / 4;
         lingersUntilNanos = isOn ? nowNanos + LogQuota.LONGEST_GAP_NANOS : lingersUntilNanos;
         holdsTimers = nowNanos < lingersUntilNanos;
-        inbox.setRationed(isOn);
+        inbox.setUnderQuota(isOn);
     }
 
     boolean isOn() {

@@ -35,7 +35,7 @@ public final class Relocations {
         this.leaders = leaders;
         leaders.learn(read(host.folder("")));
         Runnable save = () ->
-                RecordFile.replace(host.folder(""), FILE, mesh.whereabouts().write(new Encoder()));
+                RecordFile.replace(host.folder(""), FILE, mesh.memberAddresses().write(new Encoder()));
         // It may have heard of a move while it waited for its folder to be admitted.
         if (hasNews()) {
             save.run();
@@ -68,18 +68,18 @@ public final class Relocations {
     private boolean holds(Relocation wanted) {
         Enrolment successor = wanted.successor();
         return leaders.relocations().contains(wanted)
-                || mesh.whereabouts()
+                || mesh.memberAddresses()
                         .tenure(successor.name())
                         .address()
                         .equals(new Address(successor.host(), successor.port()).toString());
     }
 
     private boolean hasNews() {
-        return !mesh.whereabouts().placesAllAs(MemberAddresses.NONE);
+        return !mesh.memberAddresses().placesAllAs(MemberAddresses.NONE);
     }
 
     private void tell(Link link) {
-        mesh.whereabouts().write(link.begin(MessageType.WHEREABOUTS));
+        mesh.memberAddresses().write(link.begin(MessageType.WHEREABOUTS));
         link.send();
     }
 

@@ -69,7 +69,7 @@ final class Round {
     final BitSet liveShards = new BitSet();
     final BitSet congestedOrigins = new BitSet();
 
-    // The connections with messages that wait for rations, and the keys of those that are not in debt.
+    // The connections with messages that wait for log quota, and the keys of those that are not in debt.
     final LongHashSet rationedConnections = new LongHashSet();
     final LongHashSet rationedKeys = new LongHashSet();
 

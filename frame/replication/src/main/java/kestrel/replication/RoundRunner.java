@@ -31,7 +31,7 @@ final class RoundRunner implements LeaderContext {
     private final ReplicatedMachine machine;
     private final UndoLog undoLog;
     private final FeedbackCursors cursors;
-    private final ClusterMemory heapCensus;
+    private final ClusterMemory clusterMemory;
     private final boolean needsWitness;
     private final Consumer<Reason> denials;
     private final long diskBudgetBytes;
@@ -59,7 +59,7 @@ final class RoundRunner implements LeaderContext {
             int partition,
             AppliedState state,
             SpareThread spareThread,
-            ClusterMemory heapCensus,
+            ClusterMemory clusterMemory,
             boolean needsWitness,
             Consumer<Reason> denials,
             long diskBudgetBytes,
@@ -69,7 +69,7 @@ final class RoundRunner implements LeaderContext {
         cursors = state.feedback;
         undoLog = state.memory.undoLog();
         undoLog.start(state.stamp());
-        this.heapCensus = heapCensus;
+        this.clusterMemory = clusterMemory;
         this.needsWitness = needsWitness;
         this.denials = denials;
         this.diskBudgetBytes = diskBudgetBytes;
@@ -228,7 +228,7 @@ final class RoundRunner implements LeaderContext {
 
     @Override
     public Optional<String> heapShortfall(List<List<String>> twins, int service, String process) {
-        return heapCensus.shortfall(twins, service, process);
+        return clusterMemory.shortfall(twins, service, process);
     }
 
     @Override
@@ -263,7 +263,7 @@ final class RoundRunner implements LeaderContext {
     }
 
     @Override
-    public boolean isRationing(long keyTag, int origin, long connection) {
+    public boolean isHeldByQuota(long keyTag, int origin, long connection) {
         return round.rationedKeys.contains(keyTag)
                 || round.rationedConnections.contains(FairQueue.idOf(origin, connection));
     }

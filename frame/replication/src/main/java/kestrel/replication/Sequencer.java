@@ -49,7 +49,7 @@ final class Sequencer implements LogAuthor, QuotaScheduler.Rounds {
     private final ReplicatedLog log;
     private final AppliedState state;
     private final OffloadThread offloadThread;
-    private final ClusterHealth census;
+    private final ClusterHealth health;
     private final WitnessCourier courier;
     private final Leaders leaders;
     private final VenueClock clock;
@@ -81,7 +81,7 @@ final class Sequencer implements LogAuthor, QuotaScheduler.Rounds {
     Sequencer(
             Group group,
             Mandate mandate,
-            ClusterHealth census,
+            ClusterHealth health,
             WitnessCourier courier,
             OrderWatch orderWatch,
             Leaders leaders,
@@ -91,7 +91,7 @@ final class Sequencer implements LogAuthor, QuotaScheduler.Rounds {
         leader = mandate.leader();
         log = mandate.log();
         state = mandate.state();
-        this.census = census;
+        this.health = health;
         this.courier = courier;
         this.leaders = leaders;
         this.clock = clock;
@@ -109,7 +109,7 @@ final class Sequencer implements LogAuthor, QuotaScheduler.Rounds {
                 group.partition,
                 state,
                 group.spareThread,
-                census.heapCensus(),
+                health.clusterMemory(),
                 courier.needsWitness(),
                 group.host::countDenial,
                 group.host.tuning().get(Setting.DISK_BUDGET_BYTES),
@@ -373,14 +373,14 @@ final class Sequencer implements LogAuthor, QuotaScheduler.Rounds {
         round.committedStamp = log.commitStamp();
         round.receipt = order.receipt();
         round.hurried = Backlog.isHurried(inbox.cost(), ++rounds);
-        round.heaps = census.heaps();
+        round.heaps = health.heaps();
         round.takenVersions = leaders.takenVersions();
-        census.copyLive(round.liveShards);
-        round.lacksOrderLog = census.isMatchingStalled();
+        health.copyLive(round.liveShards);
+        round.lacksOrderLog = health.isMatchingStalled();
         replies.findCongested(round.congestedOrigins);
         quotas.describe(round);
         long saved = Math.min(log.commit(), log.log.durable());
-        round.pressure = census.isShortOfDisk()
+        round.pressure = health.isShortOfDisk()
                 ? Reason.DISK_FULL
                 : log.log.end() - saved > MAX_UNCOMMITTED_BYTES || undoBytes > maxUndoBytes ? Reason.OVERLOADED : null;
         return round;

@@ -15,14 +15,14 @@ import org.jspecify.annotations.Nullable;
 /** The changes that the first partition's leader makes to the venue by itself, one at a time and the most urgent first. */
 record VenuePlanner(
         Group group,
-        ClusterHealth census,
+        ClusterHealth health,
         Relocations relocations,
         StopLeases stopLeases,
         SplitSteps splitSteps,
         BackupNotes backups) {
     VenuePlanner(
-            Group group, ClusterHealth census, Relocations relocations, StopLeases stopLeases, SplitSteps splitSteps) {
-        this(group, census, relocations, stopLeases, splitSteps, new BackupNotes(group));
+            Group group, ClusterHealth health, Relocations relocations, StopLeases stopLeases, SplitSteps splitSteps) {
+        this(group, health, relocations, stopLeases, splitSteps, new BackupNotes(group));
     }
 
     /** Null if the venue is as it should be. */
@@ -38,19 +38,19 @@ record VenuePlanner(
         if (next != null) {
             return next;
         }
-        next = splitSteps.plan(current, census.isShortOfDisk(), nowNanos);
+        next = splitSteps.plan(current, health.isShortOfDisk(), nowNanos);
         if (next != null) {
             return next;
         }
-        next = TwinReplacement.plan(group.host.mesh().spec(), current, census, nowNanos);
+        next = TwinReplacement.plan(group.host.mesh().spec(), current, health, nowNanos);
         if (next != null) {
             boolean moving = current.placement().twins().stream().anyMatch(holders -> holders.size() > Placement.TWINS);
             group.reached(moving ? RarePath.TWIN_MOVED : RarePath.TWIN_REPLACED);
-            group.note("ends a move, or replaces twins that have stayed away or sick: "
+            group.note("ends a move, or replaces twins that have stayed away or degraded: "
                     + TwinReplacement.describe(new Wiring(group.host.mesh().spec(), current), next.placement()));
             return next;
         }
-        next = Isolation.plan(group.host.mesh().spec(), current, census);
+        next = Isolation.plan(group.host.mesh().spec(), current, health);
         if (next != null) {
             group.reached(RarePath.SHARD_ISOLATED);
             group.note("makes room for an isolated shard: "

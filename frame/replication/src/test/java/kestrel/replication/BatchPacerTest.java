@@ -7,7 +7,7 @@ import org.junit.jupiter.api.Test;
 class BatchPacerTest {
     private static final long BYTES_PER_REQUEST = 20;
 
-    private final BatchPacer thrift = new BatchPacer(0, 0);
+    private final BatchPacer pacer = new BatchPacer(0, 0);
     private long logEnd;
     private long nowNanos;
 
@@ -16,40 +16,40 @@ class BatchPacerTest {
         for (int i = 0; i < 10; i++) {
             run(279_000, 199, false);
             run(3_000_000, 1, false);
-            assertThat(thrift.sealGapNanos(0)).isZero();
+            assertThat(pacer.sealGapNanos(0)).isZero();
         }
     }
 
     @Test
     void aHigherRateIsHeldBackUntilItFalls() {
         run(600_000, 200, false);
-        assertThat(thrift.roundGapNanos(1000)).isPositive().isLessThan(thrift.sealGapNanos(1000));
-        assertThat(thrift.sealGapNanos(1000)).isBetween(400_000L, 600_000L);
+        assertThat(pacer.roundGapNanos(1000)).isPositive().isLessThan(pacer.sealGapNanos(1000));
+        assertThat(pacer.sealGapNanos(1000)).isBetween(400_000L, 600_000L);
 
         run(1000, 200, false);
-        assertThat(thrift.sealGapNanos(1000)).isZero();
+        assertThat(pacer.sealGapNanos(1000)).isZero();
     }
 
     @Test
     void aBurstGoesAtOnce() {
         run(600_000, 200, false);
 
-        assertThat(thrift.sealGapNanos(20_000)).isZero();
-        assertThat(thrift.roundGapNanos(20_000)).isZero();
+        assertThat(pacer.sealGapNanos(20_000)).isZero();
+        assertThat(pacer.roundGapNanos(20_000)).isZero();
     }
 
     @Test
     void aLeaderThatPollsHoldsNothingBack() {
         run(600_000, 200, true);
 
-        assertThat(thrift.sealGapNanos(0)).isZero();
+        assertThat(pacer.sealGapNanos(0)).isZero();
     }
 
     private void run(long rate, int millis, boolean polls) {
         for (int i = 0; i < millis; i++) {
             logEnd += rate * BYTES_PER_REQUEST / 1000;
             nowNanos += 1_000_000;
-            thrift.observe(logEnd, polls, nowNanos);
+            pacer.observe(logEnd, polls, nowNanos);
         }
     }
 }

@@ -48,10 +48,10 @@ class EarlyMessagesTest {
     }
 
     @Test
-    void nonePassesUnderRationsOrWhatQueuedThen() {
-        inbox.setRationed(true);
+    void nonePassesUnderAQuotaOrWhatQueuedThen() {
+        inbox.setUnderQuota(true);
         assertThat(passing(cancel(1))).isEmpty();
-        inbox.setRationed(false);
+        inbox.setUnderQuota(false);
         assertThat(passing(cancel(1))).isEmpty();
     }
 

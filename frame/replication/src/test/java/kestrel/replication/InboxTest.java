@@ -166,10 +166,10 @@ class InboxTest {
     }
 
     @Test
-    void underRationsTheConnectionsThatFloodAreHeldAndNotTheirKey() {
+    void underAQuotaTheConnectionsThatFloodAreHeldAndNotTheirKey() {
         List<Long> keys = new ArrayList<>();
         List<Long> connections = new ArrayList<>();
-        shared.setRationed(true);
+        shared.setUnderQuota(true);
         add("firm", 1, 0);
         while (shared.bytes() < 2 * Inbox.KEY_SHARE_BYTES) {
             add("firm", 2, 0);
@@ -183,7 +183,7 @@ class InboxTest {
 
     @Test
     void onlyAConnectionThatHasClosedLosesWhatItHasWaiting() {
-        shared.setRationed(true);
+        shared.setUnderQuota(true);
         for (int i = 0; i < 6; i++) {
             add("firm", 1 + i % 2, i);
         }

@@ -12,52 +12,52 @@ class LogQuotaTest {
 
     @Test
     void newConnectionsBuyAKeyOnlyASmallPartOfTheRoom() {
-        LogQuota rations = new LogQuota();
-        rations.serve(0, 1 << 30);
+        LogQuota quota = new LogQuota();
+        quota.serve(0, 1 << 30);
         long connections = 0;
-        while (rations.allows(HEAVY, connections, Claim.ORDINARY)) {
-            rations.charge(HEAVY, connections++, 30_000);
+        while (quota.allows(HEAVY, connections, Claim.ORDINARY)) {
+            quota.charge(HEAVY, connections++, 30_000);
         }
         assertThat(connections * 30_000).isLessThan((1 << 30) / 64);
     }
 
     @Test
     void aKeyPastItsOverdraftStillAttachesAndOneFarPastItStillCancels() {
-        LogQuota rations = new LogQuota();
-        rations.serve(0, 1 << 30);
+        LogQuota quota = new LogQuota();
+        quota.serve(0, 1 << 30);
         long connections = 0;
-        while (rations.allows(HEAVY, connections, Claim.LARGE)) {
-            rations.charge(HEAVY, connections++, 30_000);
+        while (quota.allows(HEAVY, connections, Claim.LARGE)) {
+            quota.charge(HEAVY, connections++, 30_000);
         }
-        assertThat(rations.allows(HEAVY, connections, Claim.ORDINARY)).isTrue();
-        while (rations.allows(HEAVY, connections, Claim.ORDINARY)) {
-            rations.charge(HEAVY, connections++, 30_000);
+        assertThat(quota.allows(HEAVY, connections, Claim.ORDINARY)).isTrue();
+        while (quota.allows(HEAVY, connections, Claim.ORDINARY)) {
+            quota.charge(HEAVY, connections++, 30_000);
         }
 
         assertThat(connections * 30_000).isLessThan((1 << 30) / 64);
-        assertThat(rations.allows(HEAVY, connections, Claim.CANCELS)).isTrue();
-        assertThat(rations.allows(HEAVY, 0, Claim.CANCELS)).as("in debt itself").isFalse();
+        assertThat(quota.allows(HEAVY, connections, Claim.CANCELS)).isTrue();
+        assertThat(quota.allows(HEAVY, 0, Claim.CANCELS)).as("in debt itself").isFalse();
     }
 
     @Test
     void aKeyThatLogsAllItCanForADayStaysWithinTheRoomAndHoldsUpNoOther() {
-        LogQuota rations = new LogQuota();
+        LogQuota quota = new LogQuota();
         long room = 1 << 30;
-        for (long now = 0; now < Duration.ofDays(1).toNanos(); now = rations.dueAtNanos()) {
-            rations.serve(now, room);
-            while (rations.allows(HEAVY, 1, Claim.LARGE)) {
-                rations.charge(HEAVY, 1, 30_000);
+        for (long now = 0; now < Duration.ofDays(1).toNanos(); now = quota.dueAtNanos()) {
+            quota.serve(now, room);
+            while (quota.allows(HEAVY, 1, Claim.LARGE)) {
+                quota.charge(HEAVY, 1, 30_000);
                 room -= 30_000;
             }
-            assertThat(rations.allows(LIGHT, 2, Claim.LARGE)).isTrue();
-            assertThat(rations.allows(HEAVY, 3, Claim.LARGE))
+            assertThat(quota.allows(LIGHT, 2, Claim.LARGE)).isTrue();
+            assertThat(quota.allows(HEAVY, 3, Claim.LARGE))
                     .as("the key's other connection")
                     .isTrue();
-            rations.charge(LIGHT, 2, 16);
-            rations.charge(HEAVY, 3, 16);
+            quota.charge(LIGHT, 2, 16);
+            quota.charge(HEAVY, 3, 16);
             room -= 72;
-            rations.endServing();
-            assertThat(rations.dueAtNanos() - now).isLessThanOrEqualTo(LogQuota.LONGEST_GAP_NANOS);
+            quota.endServing();
+            assertThat(quota.dueAtNanos() - now).isLessThanOrEqualTo(LogQuota.LONGEST_GAP_NANOS);
         }
         assertThat(room).isBetween((1L << 30) / 8, (1L << 30) / 6);
     }

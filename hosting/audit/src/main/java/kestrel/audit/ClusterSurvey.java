@@ -139,7 +139,7 @@ public record ClusterSurvey(Wiring wiring, Map<String, ProcessStatus> processes)
                 if (!copy.status.live() || copy.status.watermark() < stamp) {
                     return Optional.of(copy.name() + " has not caught up");
                 }
-                if (!copy.status.wholeness().hasLog()) {
+                if (!copy.status.integrity().hasLog()) {
                     return Optional.of(copy.name() + " has a log that is damaged or not yet checked");
                 }
             }
@@ -152,7 +152,7 @@ public record ClusterSurvey(Wiring wiring, Map<String, ProcessStatus> processes)
         return allCopies().stream()
                 .flatMap(copy -> Stream.of(
                         Math.min(stamp, copy.status.watermark()),
-                        copy.status.wholeness().hasLog() ? 1L : 0L))
+                        copy.status.integrity().hasLog() ? 1L : 0L))
                 .toList();
     }
 

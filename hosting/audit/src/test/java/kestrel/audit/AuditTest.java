@@ -45,14 +45,14 @@ class AuditTest {
                 ClusterFolder.deleteTree(venue.folder.dataDir(twin));
                 venue.start(twin);
                 TestVenue.await(() -> venue.notes.contains(twin + ": the archive is whole again"));
-                awaitWhole(cluster, twin);
+                awaitVerified(cluster, twin);
             }
             venue.notes.clear();
             venue.stop("settlement-0");
             flipAByteInTheFirstFile(venue.archiveDir("settlement-0").resolve("ledger"));
             venue.start("settlement-0");
             TestVenue.await(() -> venue.notes.contains("settlement-0: the archive is whole again"));
-            awaitWhole(cluster, "settlement-0");
+            awaitVerified(cluster, "settlement-0");
             venue.stop("settlement-1");
 
             AuditReport report = Audit.run(venue.folder.spec());
@@ -91,7 +91,7 @@ class AuditTest {
             venue.operate(new MoveTwin(settlement, "settlement-0", "matching-0"));
             TestVenue.await(() -> cluster.survey().copies(SETTLEMENT).stream()
                     .anyMatch(copy -> copy.process().equals("matching-0")
-                            && copy.status().wholeness().hasLog()));
+                            && copy.status().integrity().hasLog()));
             venue.send(100);
             venue.drain();
             TestVenue.awaitRest(cluster);
@@ -210,10 +210,10 @@ class AuditTest {
     }
 
     /** A twin repairs its log apart from its archive, and may need the other twin for either. */
-    private static void awaitWhole(RemoteCluster cluster, String twin) {
+    private static void awaitVerified(RemoteCluster cluster, String twin) {
         TestVenue.await(() -> cluster.survey().copies(SETTLEMENT).stream()
                 .anyMatch(copy ->
-                        copy.process().equals(twin) && copy.status().wholeness().isWhole()));
+                        copy.process().equals(twin) && copy.status().integrity().isVerified()));
     }
 
     private static void tradeUntilLogsAreTrimmed(TestVenue venue, RemoteCluster cluster) {

@@ -151,7 +151,7 @@ public final class ArchivePlace {
         return openAsOwner();
     }
 
-    /** A drill makes none, since its heir would end only the drill, and open beside the real venue. */
+    /** A drill makes none, since its successor would end only the drill, and open beside the real venue. */
     ArchiveMark markOf(ProcessSpec process) {
         return process.role() != Role.FUNDS || DrillMark.isSet(cluster)
                 ? ArchiveMark.NONE

@@ -294,9 +294,9 @@ public final class FolderEdits {
         writer.publish();
     }
 
-    static void inherit(ClusterFolder from, ClusterFolder heir) throws IOException {
-        copySettings(from.path(), heir.path(), NOT_INHERITED);
-        new FolderWriter(heir).writeCredential("cluster");
+    static void inherit(ClusterFolder from, ClusterFolder successor) throws IOException {
+        copySettings(from.path(), successor.path(), NOT_INHERITED);
+        new FolderWriter(successor).writeCredential("cluster");
     }
 
     private static boolean canCertify(ClusterFolder folder) {

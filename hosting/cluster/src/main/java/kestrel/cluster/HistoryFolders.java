@@ -75,9 +75,9 @@ public final class HistoryFolders {
                 && processes.stream()
                         .anyMatch(name -> Files.notExists(folder.outputFile(name)) && folder.ledgerStart(name) > 0);
         if (needed
-                && new ArchivePlace(folder).open() instanceof RestoredArchiveDisk heir
-                && heir.pendingFolders().contains(ArchivePlace.LEDGER)) {
-            return heir.inherited.names(ArchivePlace.LEDGER).isEmpty() && !heir.isGivenUp(ArchivePlace.LEDGER)
+                && new ArchivePlace(folder).open() instanceof RestoredArchiveDisk restored
+                && restored.pendingFolders().contains(ArchivePlace.LEDGER)) {
+            return restored.inherited.names(ArchivePlace.LEDGER).isEmpty() && !restored.isGivenUp(ArchivePlace.LEDGER)
                     ? Optional.of(
                             "the older part of the ledger is still in the old archive, which cannot be read here. Mount it at"
                                     + " archive/, or give its place in " + folder.credentialFile(InheritanceFile.NAME)

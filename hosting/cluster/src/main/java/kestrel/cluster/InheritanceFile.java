@@ -42,9 +42,9 @@ public final class InheritanceFile {
         Map<String, Disk> whole = new LinkedHashMap<>(archives);
         whole.replaceAll((_, own) -> {
             try {
-                return over(own) instanceof RestoredArchiveDisk heir
-                                && !heir.pendingFolders().isEmpty()
-                        ? heir
+                return over(own) instanceof RestoredArchiveDisk restored
+                                && !restored.pendingFolders().isEmpty()
+                        ? restored
                         : own;
             } catch (UncheckedIOException _) {
                 // Its reader says so.
@@ -64,10 +64,10 @@ public final class InheritanceFile {
         }
     }
 
-    public void write(RestoredArchiveDisk heir) {
+    public void write(RestoredArchiveDisk restored) {
         StringBuilder toml = new StringBuilder("version = %d\nhistory = %d\n"
                 .formatted(TomlFile.VERSION, cluster.file().history()));
-        for (InheritedFiles.Source archive : heir.inherited.archives) {
+        for (InheritedFiles.Source archive : restored.inherited.archives) {
             toml.append(
                     archive.disk() instanceof BucketDisk bucket
                             ? "\n[[bucket]]\n" + ArchivePlace.toml(bucket.spec())
@@ -82,12 +82,12 @@ public final class InheritanceFile {
             }
         }
         toml.append("\n[limits]\n");
-        heir.unsettledFolders()
-                .forEach(folder -> toml.append(quoted(folder) + " = " + heir.inherited.limits.get(folder) + "\n"));
+        restored.unsettledFolders()
+                .forEach(folder -> toml.append(quoted(folder) + " = " + restored.inherited.limits.get(folder) + "\n"));
         toml.append("\n[segments]\n");
-        heir.unsettledFolders()
+        restored.unsettledFolders()
                 .forEach(folder -> toml.append(quoted(folder) + " = "
-                        + quoted(heir.inherited.stretches(folder).toString()) + "\n"));
+                        + quoted(restored.inherited.stretches(folder).toString()) + "\n"));
         try {
             DurableFiles.replace(file, toml.toString(), DurableFiles.PRIVATE);
         } catch (IOException e) {

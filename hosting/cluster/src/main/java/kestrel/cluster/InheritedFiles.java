@@ -140,13 +140,13 @@ public final class InheritedFiles {
      * Writes a file from the copies that verify, and returns false for a segment of which some part is in none. What follows such
      * damage is copied as it is, since it can be read again once that is repaired.
      */
-    boolean write(String name, Folder heir, DiskFile copy) {
-        String folder = heir.path();
+    boolean write(String name, Folder successor, DiskFile copy) {
+        String folder = successor.path();
         try (DiskFile from = holders(folder, name)
                 .filter(archive -> name.endsWith(".snapshot")
-                        && SnapshotFile.isIntact(new Folder(archive, folder, clusterId), heir.file(name)))
+                        && SnapshotFile.isIntact(new Folder(archive, folder, clusterId), successor.file(name)))
                 .findFirst()
-                .map(archive -> archive.open(heir.file(name)))
+                .map(archive -> archive.open(successor.file(name)))
                 .orElseGet(() -> open(folder, name))) {
             if (!name.endsWith(SEGMENT)) {
                 DiskCopy.extend(from, from.size(), copy);
@@ -154,7 +154,7 @@ public final class InheritedFiles {
             }
             long start = number(name);
             long end = end(folder, log(folder).starts(), start);
-            long verified = log(folder).write(start, end, heir, copy);
+            long verified = log(folder).write(start, end, successor, copy);
             DiskCopy.extend(from, Math.min(from.size(), Segments.HEADER_BYTES + end - start), copy);
             copy.sync();
             // What lies between its end and the next file is a gap in the log, and no damage to this one.
@@ -162,11 +162,11 @@ public final class InheritedFiles {
         }
     }
 
-    /** Whether the heir's copy of a segment can be read to its end. */
-    boolean isSound(String name, Folder heir) {
-        Segments log = new Segments(heir);
+    /** Whether the successor's copy of a segment can be read to its end. */
+    boolean isSound(String name, Folder successor) {
+        Segments log = new Segments(successor);
         Cursor first = log.startCursor(number(name));
-        long end = Math.min(log.fileEnd(number(name)), end(heir.path(), log.starts(), number(name)));
+        long end = Math.min(log.fileEnd(number(name)), end(successor.path(), log.starts(), number(name)));
         return first != null && log.scan(first, end, new Block(READ_BYTES)).position() == end;
     }
 

@@ -54,7 +54,7 @@ final class MarkKeeper implements ArchiveMark {
     }
 
     @Override
-    public Finding keep(MemberAddresses whereabouts, Sites sites, BooleanSupplier isThere) {
+    public Finding keep(MemberAddresses memberAddresses, Sites sites, BooleanSupplier isThere) {
         if (file.version() >= FolderVersion.of(Rulebook.V0_7)) {
             return takeBack(isThere);
         }
@@ -66,7 +66,7 @@ final class MarkKeeper implements ArchiveMark {
         lock.lock();
         try {
             Finding found = isThere.getAsBoolean() && owner.objection().isEmpty()
-                    ? review(whereabouts, sites)
+                    ? review(memberAddresses, sites)
                     : Objects.requireNonNullElse(last, Finding.NOTHING);
             last = found;
             return found;
@@ -90,7 +90,7 @@ final class MarkKeeper implements ArchiveMark {
         return Finding.NOTHING;
     }
 
-    private Finding review(MemberAddresses whereabouts, Sites sites) {
+    private Finding review(MemberAddresses memberAddresses, Sites sites) {
         for (WatchMark mark : promised.marks(file.id(), Watcher.of(file))) {
             Finding found = archive.spot().continues(mark.spot()) ? stillPromised(mark) : takeBackInTime(mark);
             if (found.successor().isPresent()) {
@@ -101,7 +101,7 @@ final class MarkKeeper implements ArchiveMark {
             }
         }
         // A bucket cannot turn into another, as a mount point can.
-        if (!archive.disk.canChangeFiles() && draft(whereabouts, sites).equals(written)) {
+        if (!archive.disk.canChangeFiles() && draft(memberAddresses, sites).equals(written)) {
             return Finding.NOTHING;
         }
         List<WatchMark> all = archive.marks(file.id(), Watcher.of(file));
@@ -121,7 +121,7 @@ final class MarkKeeper implements ArchiveMark {
         }
         try {
             owner.claim();
-            WatchMark mark = draft(whereabouts, sites);
+            WatchMark mark = draft(memberAddresses, sites);
             if (!mark.equals(written)) {
                 promised.add(file, mark);
             }
@@ -138,7 +138,7 @@ final class MarkKeeper implements ArchiveMark {
         return Finding.NOTHING;
     }
 
-    private WatchMark draft(MemberAddresses whereabouts, Sites sites) {
+    private WatchMark draft(MemberAddresses memberAddresses, Sites sites) {
         boolean isPromoted = file.site() > 0 && sites.live() == file.site() && sites.stage() != Sites.Stage.FOLLOWING;
         return new WatchMark(
                 member.name(),
@@ -149,7 +149,7 @@ final class MarkKeeper implements ArchiveMark {
                 isPromoted ? sites.sinceMicros() : 0,
                 cluster.members(Role.FUNDS).stream()
                         .filter(peer -> peer.partition() == member.partition())
-                        .map(peer -> new WatchMark.Move(peer.name(), whereabouts.tenure(peer.name())))
+                        .map(peer -> new WatchMark.Move(peer.name(), memberAddresses.tenure(peer.name())))
                         .toList());
     }
 

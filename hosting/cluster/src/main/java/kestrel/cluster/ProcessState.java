@@ -42,7 +42,7 @@ public record ProcessState(
 
     public static boolean isLive(ProcessStatus status) {
         boolean repairing =
-                status.services().stream().anyMatch(service -> service.wholeness() == ReplicaIntegrity.LOG_HOLE);
+                status.services().stream().anyMatch(service -> service.integrity() == ReplicaIntegrity.LOG_HOLE);
         return status.live() && !repairing && status.warming() != Warming.BEFORE_LIVE;
     }
 
@@ -84,9 +84,9 @@ public record ProcessState(
         return status == null
                 ? List.of()
                 : status.services().stream()
-                        .filter(service -> service.wholeness().isHole())
+                        .filter(service -> service.integrity().isHole())
                         .map(service -> service.service() + " on " + name() + " "
-                                + service.wholeness().describe(service.service()))
+                                + service.integrity().describe(service.service()))
                         .toList();
     }
 

@@ -49,17 +49,21 @@ public final class RestoredArchiveDisk implements Disk {
     private final Map<String, Long> measuredAtNanos = new ConcurrentHashMap<>();
     private final long recordMicros;
 
-    public RestoredArchiveDisk(Disk own, ClusterFile heir, InheritedFiles inherited) {
-        this(own, heir, inherited, Map.of(), false);
+    public RestoredArchiveDisk(Disk own, ClusterFile successor, InheritedFiles inherited) {
+        this(own, successor, inherited, Map.of(), false);
     }
 
     RestoredArchiveDisk(
-            Disk own, ClusterFile heir, InheritedFiles inherited, Map<String, PositionRanges> found, boolean namedAll) {
+            Disk own,
+            ClusterFile successor,
+            InheritedFiles inherited,
+            Map<String, PositionRanges> found,
+            boolean namedAll) {
         this.namedAll = namedAll;
         this.found = found;
-        recordMicros = heir.tuning().recordMicros();
+        recordMicros = successor.tuning().recordMicros();
         this.own = own;
-        top = new Folder(own, "", heir.id(), HistoryTags.ofFiled(heir.history()));
+        top = new Folder(own, "", successor.id(), HistoryTags.ofFiled(successor.history()));
         this.inherited = inherited;
         pending.addAll(inherited.limits.keySet());
     }

@@ -122,8 +122,8 @@ final class Twins implements Agent {
         DerivedService settlement = byIndex.get(settlementIndex);
         return settlement != null
                 && settlement.isLive()
-                && settlement.store().wholeness().hasLog()
-                && !settlement.store().isWhole();
+                && settlement.store().integrity().hasLog()
+                && !settlement.store().isVerified();
     }
 
     private List<Integer> indexesOf(Predicate<DerivedService> wanted) {

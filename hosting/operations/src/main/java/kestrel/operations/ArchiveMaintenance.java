@@ -84,8 +84,8 @@ public final class ArchiveMaintenance {
     /** Whether the archive is known to need no old one for its ledger. It blocks. */
     public boolean hasCopiedLedger() {
         try {
-            return !(new ArchivePlace(folder).open() instanceof RestoredArchiveDisk heir
-                    && heir.pendingFolders().contains(ArchivePlace.LEDGER));
+            return !(new ArchivePlace(folder).open() instanceof RestoredArchiveDisk restored
+                    && restored.pendingFolders().contains(ArchivePlace.LEDGER));
         } catch (RuntimeException _) {
             return false;
         }
@@ -106,11 +106,11 @@ public final class ArchiveMaintenance {
     private void inherit() {
         DrillMark.keepInArchive(folder);
         ArchivePlace place = new ArchivePlace(folder);
-        if (place.openAsOwner() instanceof RestoredArchiveDisk heir) {
-            for (String pending : heir.pendingFolders()) {
+        if (place.openAsOwner() instanceof RestoredArchiveDisk restored) {
+            for (String pending : restored.pendingFolders()) {
                 String service =
                         RestoredArchiveDisk.logOf(pending).replace(ArchivePlace.LEDGER, ServiceNames.SETTLEMENT);
-                if (holds(vitals.get(), service) && place.isUsedBy(process) && heir.copyRest(pending, process)) {
+                if (holds(vitals.get(), service) && place.isUsedBy(process) && restored.copyRest(pending, process)) {
                     notes.accept("has copied " + pending + " from the old archive");
                 }
             }

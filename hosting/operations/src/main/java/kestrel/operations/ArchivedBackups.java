@@ -64,7 +64,8 @@ public final class ArchivedBackups {
             throw new CommandException(site.folder.archiveDir() + " is not where a settlement twin archives;"
                     + " mount that storage, run this on a twin's host, or take a backup that stands alone with --to");
         }
-        if (archive instanceof RestoredArchiveDisk heir && heir.pendingFolders().contains(ArchivePlace.LEDGER)) {
+        if (archive instanceof RestoredArchiveDisk restored
+                && restored.pendingFolders().contains(ArchivePlace.LEDGER)) {
             throw new CommandException("the archive has yet to copy the ledger from before the restore");
         }
         Instant now = Instant.now();

@@ -78,7 +78,8 @@ final class EarlierRecord {
 
     /** Copies the latest so many bytes, and leaves the rest to the venue. Returns its archive. */
     Disk handTo(ClusterFolder folder, long bytes) {
-        RestoredArchiveDisk heir = new RestoredArchiveDisk(new ArchivePlace(folder).open(), folder.file(), inherited());
+        RestoredArchiveDisk restored =
+                new RestoredArchiveDisk(new ArchivePlace(folder).open(), folder.file(), inherited());
         try {
             List<RestoredArchiveDisk> unfinished = archives.stream()
                     .map(InheritedFiles.Source::disk)
@@ -86,10 +87,10 @@ final class EarlierRecord {
                     .map(RestoredArchiveDisk.class::cast)
                     .toList();
             // The venue is told only of these archives, and not of those that they in turn were copying.
-            heir.copyLatest(unfinished.isEmpty() ? bytes : Long.MAX_VALUE);
+            restored.copyLatest(unfinished.isEmpty() ? bytes : Long.MAX_VALUE);
             for (OwedRecord owed : nameShortfalls()) {
                 // A log of which no archive was given begins anew, as it does after a backup that stands alone.
-                if (!files(heir, owed.service()).starts().isEmpty()) {
+                if (!files(restored, owed.service()).starts().isEmpty()) {
                     handed.put(owed.service(), owed);
                 }
             }
@@ -105,18 +106,18 @@ final class EarlierRecord {
         } catch (UncheckedIOException e) {
             throw new CommandException("what came before the backup cannot be copied: " + e.getMessage(), e);
         }
-        heir.damagedFiles()
+        restored.damagedFiles()
                 .forEach(file -> Progress.say("no archive that was found has all of " + file
                         + "; keep every other copy, and put a sound one in " + folder.archiveDir()));
-        if (!heir.unsettledFolders().isEmpty()) {
-            new InheritanceFile(folder).write(heir);
+        if (!restored.unsettledFolders().isEmpty()) {
+            new InheritanceFile(folder).write(restored);
         }
-        if (!heir.pendingFolders().isEmpty()) {
+        if (!restored.pendingFolders().isEmpty()) {
             Progress.say("the venue will copy its older records from "
                     + archives.stream().map(InheritedFiles.Source::name).collect(Collectors.joining(" and "))
                     + " while it runs; keep that until kestrel archive no longer names it");
         }
-        return heir;
+        return restored;
     }
 
     /** Says what the archives lack of the record of orders, and returns all that they should have. */
@@ -236,8 +237,8 @@ final class EarlierRecord {
     }
 
     /** Moves a log's origin back to the first file that it has inherited, or should have, so that its members check, repair and hand on those too. */
-    Origin earliest(Origin origin, Disk heir) {
-        Segments files = files(heir, ServiceNames.funds(origin.partition()));
+    Origin earliest(Origin origin, Disk restored) {
+        Segments files = files(restored, ServiceNames.funds(origin.partition()));
         Cursor first = files.starts().isEmpty()
                 ? null
                 : files.startCursor(files.starts().first());

@@ -91,11 +91,11 @@ public final class Readiness {
     private static Predicate<ReplicaIntegrity> enoughToLose(Site site, ProcessSpec process) {
         ArchivePlace place = new ArchivePlace(site.folder);
         if (place.bucket().isEmpty()) {
-            return ReplicaIntegrity::isWhole;
+            return ReplicaIntegrity::isVerified;
         }
         return ThisMachine.hosts(process) && !place.hasSegmentsInFolder()
                 ? ReplicaIntegrity::hasLog
-                : ReplicaIntegrity.WHOLE::equals;
+                : ReplicaIntegrity.VERIFIED::equals;
     }
 
     /**
@@ -255,11 +255,11 @@ public final class Readiness {
         for (String holder : survey.holders().getOrDefault(service, List.of())) {
             Optional<ServiceStatus> copy = Site.status(survey, holder).flatMap(status -> status.service(service));
             if (!holder.equals(leaver)
-                    && copy.filter(status -> status.live() && enough.test(status.wholeness()))
+                    && copy.filter(status -> status.live() && enough.test(status.integrity()))
                             .isEmpty()) {
                 flaws.add(service + " on " + holder + " "
                         + copy.filter(ServiceStatus::live)
-                                .map(status -> status.wholeness().describe(service))
+                                .map(status -> status.integrity().describe(service))
                                 .orElse("is not live"));
             }
         }

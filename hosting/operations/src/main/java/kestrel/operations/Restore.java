@@ -132,7 +132,7 @@ public final class Restore {
             String archive = "the archive of " + ServiceNames.funds(partition);
             if (stretch.endsInGarbage()) {
                 found.add(archive + " is whole up to " + Manifest.timeOf(stretch.stamp())
-                        + ", and its last file then has bytes that are no entries. Mended damage leaves those, so nothing"
+                        + ", and its last file then has bytes that are no entries. Repaired damage leaves those, so nothing"
                         + " is missing if the venue stopped then");
             }
             if (stretch.stopsShort()) {

@@ -165,7 +165,7 @@ public final class ShardRebuild {
     /** A later snapshot, as from a rebuild that was interrupted, counts only with a log that reaches as far back. */
     private static boolean has(ClusterSurvey.Copy twin, Snapshots seed) {
         SnapshotHeader wanted = seed.kept().getLast().header();
-        boolean reachesBack = twin.status().wholeness().hasLog()
+        boolean reachesBack = twin.status().integrity().hasLog()
                 && twin.status().start() <= wanted.output().position();
         return twin.status().snapshots().stream()
                 .map(Snapshots.Kept::header)

@@ -64,7 +64,7 @@ class EarlierRecordTest {
     private long firstStamp = Stamp.at(System.currentTimeMillis() * 1000);
 
     @BeforeEach
-    void createHeir() {
+    void createSuccessor() {
         ClusterFolder.create(files.resolve("heir"), new ClusterPlan(Layout.SMALL), LISTING);
     }
 
@@ -77,7 +77,7 @@ class EarlierRecordTest {
 
         record.requireLedger();
 
-        Disk archive = record.handTo(heir(), Long.MAX_VALUE);
+        Disk archive = record.handTo(successor(), Long.MAX_VALUE);
         assertThat(readable(archive, LEDGER)).isEqualTo(start);
         assertThat(readable(archive, SHARD).position() > 0).isEqualTo(name.equals("history-7"));
     }
@@ -91,13 +91,13 @@ class EarlierRecordTest {
             Files.delete(file("a", SHARD, 1));
         }
         inventories = Map.of(SHARD, new Inventory(0, List.of(new Landmark(Cursor.START, Stamp.micros(firstStamp)))));
-        Path data = heir().dataDir("matching-0");
+        Path data = successor().dataDir("matching-0");
         Files.createDirectories(data.resolve(Store.logPath(SHARD)));
         EarlierRecord record = record("a");
-        record.handTo(heir(), Long.MAX_VALUE);
+        record.handTo(successor(), Long.MAX_VALUE);
 
         record.excuseStaleLogs();
-        record.handInventoryTo(heir());
+        record.handInventoryTo(successor());
 
         assertThat(Files.exists(data.resolve(Store.marksPath(SHARD)))).isNotEqualTo(isStale);
     }
@@ -107,7 +107,7 @@ class EarlierRecordTest {
         write("own", SHARD, 50, TAG);
         write("other", LEDGER, 120, TAG);
         write("other", SHARD, 90, HistoryTags.NONE);
-        record("other", "own").handTo(heir(), 0);
+        record("other", "own").handTo(successor(), 0);
 
         assertThat(heirsArchive().list(SHARD)).hasSize(2);
     }
@@ -122,7 +122,7 @@ class EarlierRecordTest {
 
         assertThat(record("a").ledgerGap(true)).isPresent();
         assertThat(record("a", "b").ledgerGap(true)).isEmpty();
-        assertThat(readable(record("a", "b").handTo(heir(), Long.MAX_VALUE), LEDGER))
+        assertThat(readable(record("a", "b").handTo(successor(), Long.MAX_VALUE), LEDGER))
                 .isEqualTo(start);
     }
 
@@ -131,7 +131,7 @@ class EarlierRecordTest {
         write("a", LEDGER, 120, TAG);
         write("b", LEDGER, 120, TAG);
         flip(ledgerFile("a", 1), 100);
-        record("a", "b").handTo(heir(), 0);
+        record("a", "b").handTo(successor(), 0);
         Files.move(files.resolve("b"), files.resolve("away"));
         Path sound = ledgerFile("away", 1);
         String name = LEDGER + "/" + sound.getFileName();
@@ -139,7 +139,7 @@ class EarlierRecordTest {
         assertThat(heirsArchive().copyRest(LEDGER, "twin")).isTrue();
 
         assertThat(heirsArchive().damagedFiles()).containsExactly(name);
-        Files.copy(sound, heir().archiveDir().resolve(name), StandardCopyOption.REPLACE_EXISTING);
+        Files.copy(sound, successor().archiveDir().resolve(name), StandardCopyOption.REPLACE_EXISTING);
         assertThat(heirsArchive().damagedFiles()).isEmpty();
     }
 
@@ -148,7 +148,7 @@ class EarlierRecordTest {
     void theNewVenuesStorageStandsForTheOldArchiveOnlyIfItIsThatSites(String owner) throws IOException {
         write("a", LEDGER, 120, TAG);
         new FolderDisk(files).create("a/owner/site-1-0000000b").close();
-        record("a").handTo(heir(), 0);
+        record("a").handTo(successor(), 0);
 
         Files.move(files.resolve("a/ledger"), files.resolve("heir/archive/ledger"));
         new FolderDisk(files).create("heir/archive/owner/" + owner).close();
@@ -162,7 +162,7 @@ class EarlierRecordTest {
         write("a", LEDGER, 120, TAG);
         write("b", LEDGER, 120, TAG);
         Files.delete(ledgerFile("a", file));
-        record("a", "b").handTo(heir(), 0);
+        record("a", "b").handTo(successor(), 0);
         Files.move(files.resolve("b"), files.resolve("away"));
 
         assertThat(heirsArchive().copyRest(LEDGER, "twin")).isFalse();
@@ -184,7 +184,7 @@ class EarlierRecordTest {
             Files.delete(file("a", SHARD, 0));
         }
         String checkpoints = writeCheckpoints("a");
-        record("a", "b").handTo(heir(), 0);
+        record("a", "b").handTo(successor(), 0);
         Files.move(files.resolve("b"), files.resolve("away"));
 
         assertThat(heirsArchive().copyRest(SHARD, "twin")).isFalse();
@@ -201,13 +201,13 @@ class EarlierRecordTest {
     @Test
     void aFirstFileFromTheOtherTwinDoesNotPassForTheWholeLog() throws IOException {
         write("a", LEDGER, 120, TAG);
-        record("a").handTo(heir(), 0);
+        record("a").handTo(successor(), 0);
         Files.move(files.resolve("a"), files.resolve("twin"));
 
         for (int index = 0; index < 2; index++) {
             assertThat(heirsArchive().pendingFolders()).containsExactly(LEDGER);
             Path file = ledgerFile("twin", index);
-            Files.copy(file, heir().archiveDir().resolve(LEDGER).resolve(file.getFileName()));
+            Files.copy(file, successor().archiveDir().resolve(LEDGER).resolve(file.getFileName()));
         }
         assertThat(heirsArchive().pendingFolders()).isEmpty();
     }
@@ -217,11 +217,11 @@ class EarlierRecordTest {
     void anArchiveThatIsLostWholeIsGivenUpOnlyByDeletingItsLines(boolean isOfEarlierRelease) throws IOException {
         write("a", SHARD, 120, TAG);
         List<String> folders = List.of(SHARD, writeCheckpoints("a"));
-        record("a").handTo(heir(), 0);
+        record("a").handTo(successor(), 0);
         ClusterFolder.deleteTree(files.resolve("a"));
         assertThat(folders).noneMatch(folder -> heirsArchive().copyRest(folder, "twin"));
 
-        Path file = heir().credentialFile("inherited");
+        Path file = successor().credentialFile("inherited");
         Files.writeString(
                 file,
                 Files.readString(file).replaceAll("(?s)\\[segments].*", isOfEarlierRelease ? "" : "[segments]\n"));
@@ -233,7 +233,7 @@ class EarlierRecordTest {
     void filesWhoseDaysAreOverAreNotWaitedFor() throws IOException {
         firstStamp = 0;
         write("a", SHARD, 120, TAG);
-        record("a").handTo(heir(), 0);
+        record("a").handTo(successor(), 0);
         Files.delete(file("a", SHARD, 0));
 
         assertThat(heirsArchive().copyRest(SHARD, "twin")).isTrue();
@@ -243,7 +243,7 @@ class EarlierRecordTest {
     void aFileThatTheRestoreDidNotFindEitherIsNotWaitedFor() throws IOException {
         write("a", LEDGER, 120, TAG);
         Files.delete(ledgerFile("a", 0));
-        record("a").handTo(heir(), 0);
+        record("a").handTo(successor(), 0);
 
         assertThat(heirsArchive().copyRest(LEDGER, "twin")).isTrue();
     }
@@ -257,9 +257,9 @@ class EarlierRecordTest {
                 ledgerFile("a", 0), Arrays.copyOf(Files.readAllBytes(ledgerFile("a", 0)), Segments.HEADER_BYTES + end));
         Files.delete(ledgerFile("a", 1));
 
-        record("a").handTo(heir(), Long.MAX_VALUE);
+        record("a").handTo(successor(), Long.MAX_VALUE);
 
-        assertThat(heir().credentialFile("inherited")).doesNotExist();
+        assertThat(successor().credentialFile("inherited")).doesNotExist();
         assertThat(record("a").ledgerGap(false).orElseThrow()).contains("missing at position " + end);
     }
 
@@ -268,7 +268,7 @@ class EarlierRecordTest {
         write("a", LEDGER, 120, TAG);
         flip(ledgerFile("a", 1), 100);
 
-        record("a").handTo(heir(), Long.MAX_VALUE);
+        record("a").handTo(successor(), Long.MAX_VALUE);
 
         assertThat(heirsArchive().damagedFiles()).hasSize(1);
         assertThat(heirsArchive().pendingFolders()).isEmpty();
@@ -281,7 +281,7 @@ class EarlierRecordTest {
         ClusterFolder.deleteTree(files.resolve("a/ledger"));
         Files.createFile(files.resolve("a/ledger"));
 
-        assertThatThrownBy(() -> record.handTo(heir(), Long.MAX_VALUE)).hasMessageContaining("cannot be copied");
+        assertThatThrownBy(() -> record.handTo(successor(), Long.MAX_VALUE)).hasMessageContaining("cannot be copied");
     }
 
     @Test
@@ -290,7 +290,7 @@ class EarlierRecordTest {
         write("a", SHARD, 50, TAG);
         new FolderDisk(files).create("a/owner/site-1-0000000b").close();
 
-        Disk archive = record("a").handTo(heir(), Long.MAX_VALUE);
+        Disk archive = record("a").handTo(successor(), Long.MAX_VALUE);
 
         assertThat(readable(archive, LEDGER)).isEqualTo(start);
         assertThat(archive.list(SHARD)).isEmpty();
@@ -303,12 +303,12 @@ class EarlierRecordTest {
                 new Folder(
                         new FolderDisk(files.resolve("east")),
                         SHARD,
-                        heir().file().id(),
+                        successor().file().id(),
                         TAG),
                 1,
                 new Encoder().u8(1));
 
-        assertThat(readable(record("east", "west").handTo(heir(), Long.MAX_VALUE), SHARD))
+        assertThat(readable(record("east", "west").handTo(successor(), Long.MAX_VALUE), SHARD))
                 .isEqualTo(start);
     }
 
@@ -316,7 +316,7 @@ class EarlierRecordTest {
     void copyingAShardsCheckpointsDoesNotPassForCopyingItsLog() {
         write("a", SHARD, 120, TAG);
         String checkpoints = writeCheckpoints("a");
-        record("a").handTo(heir(), 0);
+        record("a").handTo(successor(), 0);
 
         assertThat(heirsArchive().copyRest(checkpoints, "twin")).isTrue();
 
@@ -329,7 +329,7 @@ class EarlierRecordTest {
         String checkpoint = Checkpoints.FOLDER + "/transfers/" + "0".repeat(19) + "1.snapshot";
         new FolderDisk(files).create("a/" + checkpoint).close();
 
-        assertThat(record("a").handTo(heir(), Long.MAX_VALUE).exists(checkpoint))
+        assertThat(record("a").handTo(successor(), Long.MAX_VALUE).exists(checkpoint))
                 .isTrue();
     }
 
@@ -347,7 +347,7 @@ class EarlierRecordTest {
     private EarlierRecord record(String... names) {
         Map<String, Disk> archives = new LinkedHashMap<>();
         Stream.of(names).map(files::resolve).forEach(path -> archives.put(path.toString(), FolderDisk.readOnly(path)));
-        ClusterFolder saved = heir();
+        ClusterFolder saved = successor();
         saved.setHistory(HISTORY);
         List<Manifest.Part> parts = Stream.of(SHARD, ServiceNames.SETTLEMENT)
                 .map(service -> new Manifest.Part(service, true, start, start))
@@ -358,19 +358,19 @@ class EarlierRecordTest {
                 archives);
     }
 
-    private ClusterFolder heir() {
-        ClusterFolder heir = ClusterFolder.open(files.resolve("heir"));
-        heir.setHistory(HISTORY + 1);
-        return heir;
+    private ClusterFolder successor() {
+        ClusterFolder successor = ClusterFolder.open(files.resolve("heir"));
+        successor.setHistory(HISTORY + 1);
+        return successor;
     }
 
     private RestoredArchiveDisk heirsArchive() {
-        return (RestoredArchiveDisk) new ArchivePlace(heir()).open();
+        return (RestoredArchiveDisk) new ArchivePlace(successor()).open();
     }
 
     private void write(String archive, String log, int entries, int tag) {
         Folder folder = new Folder(
-                new FolderDisk(files.resolve(archive)), log, heir().file().id(), tag);
+                new FolderDisk(files.resolve(archive)), log, successor().file().id(), tag);
         try (LogFiles written =
                 new LogFiles(folder, Cursor.START, Tuning.DEFAULT.with(Setting.SEGMENT_BYTES, 4096), false)) {
             for (int entry = 1; entry <= entries; entry++) {
@@ -381,7 +381,7 @@ class EarlierRecordTest {
     }
 
     private Cursor readable(Disk archive, String log) {
-        return new Segments(new Folder(archive, log, heir().file().id()))
+        return new Segments(new Folder(archive, log, successor().file().id()))
                 .scan(Cursor.START, Long.MAX_VALUE, new Block(4096));
     }
 

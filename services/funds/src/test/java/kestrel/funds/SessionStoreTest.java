@@ -150,7 +150,7 @@ class SessionStoreTest extends Story {
     @Test
     void sessionsThatAreOverMakeRoomForNewOnesFromTheLongestUnused() {
         assertThat(session(0, 8, false)).isTrue();
-        for (long name = 1; name < SessionStoreCalls.MAX_TAPES_OF_KEY + 10; name++) {
+        for (long name = 1; name < SessionStoreCalls.MAX_STORES_OF_KEY + 10; name++) {
             venue.advanceMillis(1);
             assertThat(session(name, 8, true)).isTrue();
             if (name == 100) {
@@ -164,7 +164,7 @@ class SessionStoreTest extends Story {
 
     @Test
     void aKeyHasALimitOnlyOnTheSessionsThatItUses() {
-        LongStream.range(0, SessionStoreCalls.MAX_TAPES_OF_KEY)
+        LongStream.range(0, SessionStoreCalls.MAX_STORES_OF_KEY)
                 .forEach(name -> client.ask(new SessionStoreCall.Open(1, name, 11, pass(), 0)));
         assertThat(session(-1, 8, false)).isFalse();
         assertThat(session(5, 8, true)).isTrue();
@@ -190,7 +190,7 @@ class SessionStoreTest extends Story {
     void aRedirectIsNeverDropped() {
         int most = (int) SMALL.sessionStoreBytes() / 4 / 8 * 6 / 8 * 8;
         assertThat(look(1).mayBecomeRedirect()).isTrue();
-        session(1, SessionStoreCall.SIGNPOST_BYTES, false);
+        session(1, SessionStoreCall.REDIRECT_BYTES, false);
         venue.advanceMillis(Duration.ofHours(25).toMillis());
 
         session(2, most, false);

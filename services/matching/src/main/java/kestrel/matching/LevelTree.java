@@ -64,7 +64,7 @@ final class LevelTree {
         if (right(node) == NONE) {
             rebalance(ladder, depth, left(node));
         } else {
-            passToHeir(ladder, depth, node);
+            passToSuccessor(ladder, depth, node);
         }
     }
 
@@ -86,20 +86,20 @@ final class LevelTree {
     }
 
     /** Gives the place of the node at the end of the path to the first one in its right subtree. */
-    private void passToHeir(int ladder, int nodeDepth, int node) {
+    private void passToSuccessor(int ladder, int nodeDepth, int node) {
         int depth = nodeDepth + 1;
-        int heir = right(node);
-        for (; left(heir) != NONE; heir = left(heir)) {
-            path[depth++] = IntPair.of(heir, LEFT);
+        int successor = right(node);
+        for (; left(successor) != NONE; successor = left(successor)) {
+            path[depth++] = IntPair.of(successor, LEFT);
         }
-        int orphan = right(heir);
-        nodes.set(heir, CHILDREN, nodes.get(node, CHILDREN));
-        nodes.set(heir, HEIGHT, height(node));
-        path[nodeDepth] = IntPair.of(heir, RIGHT);
+        int orphan = right(successor);
+        nodes.set(successor, CHILDREN, nodes.get(node, CHILDREN));
+        nodes.set(successor, HEIGHT, height(node));
+        path[nodeDepth] = IntPair.of(successor, RIGHT);
         if (nodeDepth == 0) {
-            ladders.set(ladder, ROOT, heir);
+            ladders.set(ladder, ROOT, successor);
         } else {
-            nodes.set(IntPair.high(path[nodeDepth - 1]), CHILDREN, childrenWith(path[nodeDepth - 1], heir));
+            nodes.set(IntPair.high(path[nodeDepth - 1]), CHILDREN, childrenWith(path[nodeDepth - 1], successor));
         }
         rebalance(ladder, depth, orphan);
     }

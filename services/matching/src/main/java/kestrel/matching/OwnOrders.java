@@ -64,13 +64,13 @@ final class OwnOrders {
             return;
         }
         int parent = parent(order);
-        int heir = merge(left(order), right(order));
+        int successor = merge(left(order), right(order));
         clear(order);
         if (parent == NONE) {
-            setRoot(roots.find(account, ladder), heir);
+            setRoot(roots.find(account, ladder), successor);
             return;
         }
-        boolean shifted = join(parent, left(parent) == order ? right(parent) : left(parent), heir);
+        boolean shifted = join(parent, left(parent) == order ? right(parent) : left(parent), successor);
         for (int node = parent(parent); shifted && node != NONE; node = parent(node)) {
             shifted = join(node, left(node), right(node));
         }

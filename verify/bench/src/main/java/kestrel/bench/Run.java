@@ -36,6 +36,7 @@ import kestrel.protocol.OrderState;
 import kestrel.protocol.Side;
 import kestrel.protocol.funds.OpenOrder;
 import kestrel.runtime.Futures;
+import kestrel.runtime.Wait;
 import kestrel.witness.ClientRecorder;
 import kestrel.witness.Closing;
 import kestrel.witness.Terms;

@@ -96,8 +96,8 @@ public final class Settings {
                 "with several APIs, --connections must be a multiple of their number times the threads");
         require(fleet == null || !checkLater, "--check-later is for a run that sends from this machine");
         require(fleet == null || !api.each().contains(ApiKind.FIX), "--generators cannot send through FIX");
-        require(workload != Workload.QUOTES || api == ApiKind.BINARY, "--workload quotes uses only the binary door");
-        require(!stages || api == ApiKind.BINARY, "--stages times only the binary door");
+        require(workload != Workload.QUOTES || api == ApiKind.BINARY, "--workload quotes uses only the binary API");
+        require(!stages || api == ApiKind.BINARY, "--stages times only the binary API");
         require(
                 !workload.hasSideShow() || (fleet == null && !stages),
                 "--workload " + workload + " cannot go with --generators or --stages");

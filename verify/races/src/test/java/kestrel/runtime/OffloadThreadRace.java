@@ -14,7 +14,7 @@ import org.openjdk.jcstress.infra.results.I_Result;
 /** A loop hands over a second task just as its offload thread falls asleep after the first. The offload thread brings its own thread. */
 @JCStressTest
 @Outcome(id = "12", expect = Expect.ACCEPTABLE, desc = "Both ran, in order, and the loop sees what they did.")
-@Outcome(expect = Expect.FORBIDDEN, desc = "The partner slept through a task, or its work is not seen.")
+@Outcome(expect = Expect.FORBIDDEN, desc = "The offload thread slept through a task, or its work is not seen.")
 @State
 public class OffloadThreadRace {
     private static final long PATIENCE_NANOS = TimeUnit.SECONDS.toNanos(20);
@@ -24,7 +24,7 @@ public class OffloadThreadRace {
 
     private static final ThreadLocal<Couple> COUPLE = ThreadLocal.withInitial(() -> {
         EventLoop loop = new EventLoop();
-        return new Couple(loop, new RealOffloadThread(loop, "partner"));
+        return new Couple(loop, new RealOffloadThread(loop, "offload"));
     });
 
     private static volatile boolean overslept;

@@ -123,7 +123,7 @@ final class Drills {
                 requireTrueDiskUse();
                 return cluster.copies().stream()
                         .filter(copy -> copy.machine().equals(machine))
-                        .allMatch(this::hasWholeOthers);
+                        .allMatch(this::hasVerifiedOthers);
             });
             machine.stop(true, BLINK);
             SimDisk disk = machine.host.disk();
@@ -154,7 +154,7 @@ final class Drills {
                 "a new twin to have the log",
                 () -> copiesOf(ServiceNames.SETTLEMENT).stream()
                         .allMatch(copy -> copy.status()
-                                .filter(status -> status.wholeness().hasLog())
+                                .filter(status -> status.integrity().hasLog())
                                 .isPresent()));
         stayer.stop(true, LAG);
         world.runFor(LAG);
@@ -228,7 +228,8 @@ final class Drills {
     }
 
     private List<Files> stopTwins(String service) {
-        await.accept(service + " to be whole", () -> copiesOf(service).stream().allMatch(ServiceReplica::claimsWhole));
+        await.accept(
+                service + " to be whole", () -> copiesOf(service).stream().allMatch(ServiceReplica::claimsVerified));
         List<Files> stopped = new ArrayList<>();
         for (ServiceReplica copy : copiesOf(service)) {
             ServiceStatus status = copy.status().orElseThrow();
@@ -241,8 +242,8 @@ final class Drills {
         return stopped;
     }
 
-    private boolean hasWholeOthers(ServiceReplica own) {
-        return copiesOf(own.service()).stream().allMatch(other -> other.equals(own) || other.claimsWhole());
+    private boolean hasVerifiedOthers(ServiceReplica own) {
+        return copiesOf(own.service()).stream().allMatch(other -> other.equals(own) || other.claimsVerified());
     }
 
     /** What a process counts is held against its disk budget. Entries in memory and spares to come count too. */

@@ -20,11 +20,24 @@ import kestrel.platform.Platform;
 final class ReleaseLoader extends URLClassLoader {
     /** The names of release 0.6.0, and today's. */
     private static final Map<String, String> RENAMED = Map.of(
-            "kestrel/platform/Partner", "kestrel/platform/OffloadThread",
-            "newPartner", "newOffloadThread",
-            "kestrel/pipeline/health/Wholeness", "kestrel/pipeline/health/ReplicaIntegrity",
-            "kestrel/pipeline/health/Sickness", "kestrel/pipeline/health/Degradation",
-            "sickness", "degradation");
+            "kestrel/platform/Partner",
+            "kestrel/platform/OffloadThread",
+            "newPartner",
+            "newOffloadThread",
+            "kestrel/pipeline/health/Wholeness",
+            "kestrel/pipeline/health/ReplicaIntegrity",
+            "kestrel/pipeline/health/Sickness",
+            "kestrel/pipeline/health/Degradation",
+            "sickness",
+            "degradation",
+            "wholeness",
+            "integrity",
+            "WHOLE",
+            "VERIFIED",
+            "FOUND_SICK",
+            "FOUND_DEGRADED",
+            "SICK_LEADER_REPLACED",
+            "DEGRADED_LEADER_REPLACED");
 
     ReleaseLoader(List<URL> jars) {
         super(jars.toArray(URL[]::new), ClassLoader.getPlatformClassLoader());
@@ -69,9 +82,12 @@ final class ReleaseLoader extends URLClassLoader {
         return "" + (char) PoolEntry.TAG_UTF8 + (char) (ascii.length() >> 8) + (char) (ascii.length() & 0xFF) + ascii;
     }
 
+    /** A type's name is also replaced within descriptors. A member's name must be the whole text. */
     private static String newName(String text) {
         for (Map.Entry<String, String> names : RENAMED.entrySet()) {
-            text = text.replace(names.getKey(), names.getValue());
+            if (names.getKey().contains("/") || names.getKey().equals(text)) {
+                text = text.replace(names.getKey(), names.getValue());
+            }
         }
         return text;
     }

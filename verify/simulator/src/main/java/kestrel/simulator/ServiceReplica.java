@@ -31,7 +31,7 @@ record ServiceReplica(String service, Machine machine) {
         return log().map(Program.HeldLog::status);
     }
 
-    boolean claimsWhole() {
+    boolean claimsVerified() {
         return status().filter(status -> status.live() && status.whole()).isPresent();
     }
 

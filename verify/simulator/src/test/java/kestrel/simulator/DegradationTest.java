@@ -416,7 +416,7 @@ class DegradationTest {
         dead.stop(false, Duration.ofSeconds(20));
         floor.pass(5);
 
-        assertThat(floor.world.rarePaths()).doesNotContainKey(RarePath.FOUND_SICK);
+        assertThat(floor.world.rarePaths()).doesNotContainKey(RarePath.FOUND_DEGRADED);
     }
 
     @Test

@@ -60,7 +60,7 @@ class FixBudgetTest extends FixScene {
     }
 
     @Test
-    void sessionsThatFloodAndReconnectUnderRationsStopNoCancelOfTheirKey() {
+    void sessionsThatFloodAndReconnectUnderAQuotaStopNoCancelOfTheirKey() {
         Request[] resting = orders(3, 1, TimeInForce.GTC, BATCHES);
         fromDesk(resting);
         cluster.holders(ServiceNames.shard(0)).forEach(twin -> twin.stop(false, Duration.ofHours(1)));

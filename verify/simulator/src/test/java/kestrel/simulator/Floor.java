@@ -116,7 +116,7 @@ final class Floor {
     }
 
     long handOvers() {
-        return world.rarePaths().getOrDefault(RarePath.SICK_LEADER_REPLACED, 0L);
+        return world.rarePaths().getOrDefault(RarePath.DEGRADED_LEADER_REPLACED, 0L);
     }
 
     void requireGoodService() {

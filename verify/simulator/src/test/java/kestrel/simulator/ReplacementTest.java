@@ -32,7 +32,7 @@ class ReplacementTest {
         cluster = new Cluster(world, Blueprint.draw(Scenario.draw(random, 0), Allowance.UNLIMITED, random));
         absent = cluster.holders(SERVICE).getFirst();
         survivor = cluster.holders(SERVICE).getLast();
-        await(() -> isWhole(absent) && isWhole(survivor) && new ServiceReplica(SERVICE, survivor).logEnd() > 0);
+        await(() -> isVerified(absent) && isVerified(survivor) && new ServiceReplica(SERVICE, survivor).logEnd() > 0);
         world.runFor(Duration.ofSeconds(3));
     }
 
@@ -49,7 +49,7 @@ class ReplacementTest {
         world.runFor(LONGER_THAN_REPLACING);
 
         assertThat(cluster.holders(SERVICE)).isEqualTo(List.of(absent, survivor));
-        await(() -> isWhole(survivor));
+        await(() -> isVerified(survivor));
     }
 
     @Test
@@ -102,17 +102,17 @@ class ReplacementTest {
 
         assertThat(other.runUntil(
                         () -> lone.holders(SERVICE).stream()
-                                        .filter(ReplacementTest::isWhole)
+                                        .filter(ReplacementTest::isVerified)
                                         .count()
                                 == 2,
                         Duration.ofSeconds(20)))
                 .isTrue();
     }
 
-    private static boolean isWhole(Machine machine) {
+    private static boolean isVerified(Machine machine) {
         return machine.sources().stream()
                 .anyMatch(source -> source.store().service().equals(SERVICE)
-                        && source.store().isWhole());
+                        && source.store().isVerified());
     }
 
     private void await(BooleanSupplier reached) {

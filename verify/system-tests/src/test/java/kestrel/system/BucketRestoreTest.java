@@ -56,11 +56,11 @@ class BucketRestoreTest extends BucketFixture {
         ClusterFolder.deleteTree(scratch.resolve("alone"));
 
         Invocation.in(scratch.resolve("heir"), "restore", "--from=" + key).output();
-        try (TestCluster heir = new TestCluster(ClusterFolder.open(scratch.resolve("heir")))) {
-            assertThat(heir.succeed("archive")).contains("still needed");
-            heir.succeed("up");
-            assertThat(heir.succeed("trades")).isEqualTo(trades);
-            TestCluster.await(() -> !heir.succeed("archive").contains("still needed"));
+        try (TestCluster successor = new TestCluster(ClusterFolder.open(scratch.resolve("heir")))) {
+            assertThat(successor.succeed("archive")).contains("still needed");
+            successor.succeed("up");
+            assertThat(successor.succeed("trades")).isEqualTo(trades);
+            TestCluster.await(() -> !successor.succeed("archive").contains("still needed"));
         }
     }
 

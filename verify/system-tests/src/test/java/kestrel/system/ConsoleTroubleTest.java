@@ -100,8 +100,8 @@ class ConsoleTroubleTest {
             cluster.succeed("up");
             watch(cluster);
             InjectedFault.fullDisk().inflict(cluster.folder, "spare-0");
-            browser.await("#verdict.warn", "spare-0 is sick: .*disk");
-            browser.await("[data-process=spare-0]", "sick .*disk");
+            browser.await("#verdict.warn", "spare-0 is degraded: .*disk");
+            browser.await("[data-process=spare-0]", "degraded .*disk");
             browser.photograph("sick");
             cluster.handle.processes().kill(List.of("gateway-1"));
             browser.await("#verdict", "Trading goes on without gateway-1");

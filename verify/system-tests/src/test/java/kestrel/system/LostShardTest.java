@@ -159,7 +159,7 @@ class LostShardTest {
                     .contains("not checked: the archive of shard-0")
                     .doesNotContain("shard-1", "violation");
             TestCluster.await(() -> TWINS.stream()
-                    .allMatch(twin -> cluster.logOf(twin, "shard-0").wholeness() == ReplicaIntegrity.ARCHIVE_LOSS));
+                    .allMatch(twin -> cluster.logOf(twin, "shard-0").integrity() == ReplicaIntegrity.ARCHIVE_LOSS));
         }
     }
 

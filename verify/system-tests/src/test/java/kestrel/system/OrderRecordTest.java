@@ -42,20 +42,22 @@ class OrderRecordTest {
         Invocation.in(dir.resolve("heir"), "restore", "--from=" + dir.resolve("backup"))
                 .output();
         Path oldest = Path.of("funds-0", "0".repeat(20) + ".segment");
-        try (TestCluster heir = new TestCluster(ClusterFolder.open(dir.resolve("heir")))) {
+        try (TestCluster successor = new TestCluster(ClusterFolder.open(dir.resolve("heir")))) {
             // Only the operator's folder says where the old archive is, so the processes never finish the copy.
             Path desk = Files.createDirectory(dir.resolve("desk"));
             for (String part : List.of("cluster.toml", "jvm", "run", "data", "archive")) {
-                Files.createSymbolicLink(desk.resolve(part), heir.folder.path().resolve(part));
+                Files.createSymbolicLink(
+                        desk.resolve(part), successor.folder.path().resolve(part));
             }
             for (String id : List.of("cluster", "operator", "inherited")) {
                 DurableFiles.copy(
-                        heir.folder.credentialFile(id), ClusterFolder.open(desk).credentialFile(id));
+                        successor.folder.credentialFile(id),
+                        ClusterFolder.open(desk).credentialFile(id));
             }
-            Path inherited = heir.folder.credentialFile("inherited");
+            Path inherited = successor.folder.credentialFile("inherited");
             Files.writeString(inherited, Files.readString(inherited).replace("old/archive", "unmounted"));
-            heir.succeed("up");
-            heir.succeed("venue open");
+            successor.succeed("up");
+            successor.succeed("venue open");
 
             Invocation.in(desk, "backup").output();
             Invocation.in(

@@ -6,7 +6,6 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import kestrel.bench.Target;
-import kestrel.bench.Wait;
 import kestrel.cli.Invocation;
 import kestrel.cli.input.ListingFiles;
 import kestrel.cli.warm.WarmUp;
@@ -17,6 +16,7 @@ import kestrel.cluster.Layout;
 import kestrel.cluster.ProcessState;
 import kestrel.cluster.ScratchCluster;
 import kestrel.pipeline.spec.ProcessSpec;
+import kestrel.runtime.Wait;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 

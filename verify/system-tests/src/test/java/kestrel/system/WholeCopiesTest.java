@@ -34,7 +34,7 @@ class WholeCopiesTest {
             Path storage = Files.move(cluster.folder.archiveDir(), dir.resolve("storage"));
             cluster.succeed("up");
             TestCluster.await(() -> TWINS.stream()
-                    .allMatch(twin -> ledger(cluster, twin).wholeness() == ReplicaIntegrity.ARCHIVE_HOLE));
+                    .allMatch(twin -> ledger(cluster, twin).integrity() == ReplicaIntegrity.ARCHIVE_HOLE));
 
             assertThat(cluster.succeed("status")).contains("settlement on settlement-1 " + HOLE);
             assertThat(cluster.succeed("status", "--json")).contains("\"whole\":false,\"hole\":\"" + HOLE);

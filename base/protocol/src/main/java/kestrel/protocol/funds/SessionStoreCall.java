@@ -11,10 +11,10 @@ import kestrel.protocol.MalformedException;
 public sealed interface SessionStoreCall extends Call {
     int ALIGNMENT = Long.BYTES;
     int MAX_PIECE_BYTES = 256 << 10;
-    long MAX_TAPE_BYTES = 128 << 20;
+    long MAX_STORE_BYTES = 128 << 20;
 
     /** A session store that ends here, and is not idle, says where its session is stored. Funds keeps it for as long as its key. */
-    int SIGNPOST_BYTES = ALIGNMENT;
+    int REDIRECT_BYTES = ALIGNMENT;
 
     long callId();
 

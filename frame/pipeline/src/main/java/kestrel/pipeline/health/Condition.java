@@ -176,8 +176,8 @@ public final class Condition implements Agent {
         if (found == null) {
             mesh.platform().note("is well again");
         } else {
-            mesh.platform().reached(RarePath.FOUND_SICK);
-            mesh.platform().note("is sick, and is passed over while others can serve: " + found.describe());
+            mesh.platform().reached(RarePath.FOUND_DEGRADED);
+            mesh.platform().note("is degraded, and is passed over while others can serve: " + found.describe());
         }
     }
 }

@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
  * What each process tells the funds members about itself.
  *
  * @param liveServices the placement indexes of the derived services that it runs and that have caught up
- * @param wholeServices those of them that are {@link ReplicaIntegrity#WHOLE}, or would be but for a shard's archive
+ * @param wholeServices those of them that are {@link ReplicaIntegrity#VERIFIED}, or would be but for a shard's archive
  * @param lacksOnlyArchive whether it runs settlement, which is live and would be whole but for its archive
  * @param shortOfDisk whether its own logs are taking up its room, so that no more orders may be added to them
  */

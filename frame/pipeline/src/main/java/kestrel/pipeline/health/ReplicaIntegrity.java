@@ -2,15 +2,15 @@ package kestrel.pipeline.health;
 
 import kestrel.pipeline.spec.ServiceNames;
 
-/** Whether a copy of a service could do without the others. No copy is let go until another {@link #isWhole}. */
+/** Whether a copy of a service could do without the others. No copy is let go until another {@link #isVerified}. */
 public enum ReplicaIntegrity {
-    LOG_HOLE("lacks part of its log, and is mending it from the other copies; keep them"),
+    LOG_HOLE("lacks part of its log, and is repairing it from the other copies; keep them"),
     LOG_UNCHECKED("has yet to check its log and take a snapshot"),
     ARCHIVE_HOLE(
             "cannot read part of %s in its archive, or cannot add to it; keep the other copies, and check that the archive's storage is there and has room"),
     ARCHIVE_UNCHECKED("has yet to read its archive through"),
     ARCHIVE_LOSS("cannot read part of %s in its archive, and no other copy has it; put it back from a backup"),
-    WHOLE("is whole");
+    VERIFIED("is verified");
 
     private final String words;
 
@@ -24,8 +24,8 @@ public enum ReplicaIntegrity {
     }
 
     /** Whether it has all that any copy has. */
-    public boolean isWhole() {
-        return this == WHOLE || this == ARCHIVE_LOSS;
+    public boolean isVerified() {
+        return this == VERIFIED || this == ARCHIVE_LOSS;
     }
 
     public boolean isHole() {

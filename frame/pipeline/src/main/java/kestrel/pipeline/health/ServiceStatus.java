@@ -21,7 +21,7 @@ import kestrel.protocol.Encoder;
 public record ServiceStatus(
         String service,
         boolean live,
-        ReplicaIntegrity wholeness,
+        ReplicaIntegrity integrity,
         List<Hole> lost,
         long start,
         long end,
@@ -36,7 +36,7 @@ public record ServiceStatus(
         String waitsFor,
         List<Snapshots.Kept> snapshots) {
     public boolean whole() {
-        return wholeness.isWhole();
+        return integrity.isVerified();
     }
 
     /** What a member holds that has lost its log, and has not recovered, vouches for nothing. So no tool may count on it. */
@@ -63,7 +63,7 @@ public record ServiceStatus(
     public void write(Encoder out) {
         out.text(service)
                 .flag(live)
-                .code(wholeness)
+                .code(integrity)
                 .list(lost, Hole::write)
                 .varint(start)
                 .varint(end)

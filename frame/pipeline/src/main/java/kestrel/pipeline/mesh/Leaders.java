@@ -171,7 +171,7 @@ public final class Leaders {
 
     /** Those that the latest venue has not settled. */
     public List<Relocation> relocations() {
-        return mesh.whereabouts().relocations();
+        return mesh.memberAddresses().relocations();
     }
 
     /** From now on the member is dialled at its successor's address, and no other machine is taken for it. */
@@ -192,9 +192,9 @@ public final class Leaders {
     }
 
     private void enrol(MemberAddresses told) {
-        MemberAddresses before = mesh.whereabouts();
+        MemberAddresses before = mesh.memberAddresses();
         mesh.enrol(placement, before.and(told));
-        if (!mesh.whereabouts().placesAllAs(before)) {
+        if (!mesh.memberAddresses().placesAllAs(before)) {
             moveListener.run();
         }
     }

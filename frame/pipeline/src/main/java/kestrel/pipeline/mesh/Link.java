@@ -171,7 +171,7 @@ public final class Link {
 
     /** As {@link #moveTo}, for an accepted link whose dialer has ceased to be the member of its name, or has become it. */
     void reviewDialer() {
-        moved |= isFromReplaced != mesh.whereabouts().hasReplaced(dialer, dialersAddress);
+        moved |= isFromReplaced != mesh.memberAddresses().hasReplaced(dialer, dialersAddress);
     }
 
     /** An open connection is heard no more, and is dropped at the next tick, which no message handler is in the middle of. */
@@ -271,7 +271,7 @@ public final class Link {
                 dialer = steps.accept(incoming);
                 dialersAddress = incoming.text();
                 isFromTool = dialersAddress.isEmpty();
-                isFromReplaced = mesh.whereabouts().hasReplaced(dialer, dialersAddress);
+                isFromReplaced = mesh.memberAddresses().hasReplaced(dialer, dialersAddress);
                 peer = isFromReplaced ? "(replaced " + dialer + ")" : dialer;
             }
             mesh.requireOverlap(steps.peersRange());

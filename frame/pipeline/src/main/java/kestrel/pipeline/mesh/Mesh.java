@@ -62,7 +62,7 @@ public final class Mesh implements Agent {
     private VersionRange versions;
     private @Nullable UnknownFormatException outdated;
     private boolean superseded;
-    private MemberAddresses whereabouts = MemberAddresses.NONE;
+    private MemberAddresses memberAddresses = MemberAddresses.NONE;
     private @Nullable String lastRefusal;
     private long linkSerial;
     private long tickAt;
@@ -101,12 +101,12 @@ public final class Mesh implements Agent {
     /** For a tool that outlives a change to its cluster file. */
     public void refile(List<ProcessSpec> processes, Placement placement) {
         filed = new ClusterSpec(filed.id(), filed.secret(), processes, filed.tuning(), filed.tls());
-        enrol(placement, whereabouts);
+        enrol(placement, memberAddresses);
     }
 
     /** Takes the funds log's word on which processes there are, and where. */
     void enrol(Placement placement, MemberAddresses known) {
-        whereabouts = known;
+        memberAddresses = known;
         links.forEach(Link::reviewDialer);
         ClusterSpec before = spec;
         spec = filed.with(known.over(placement));
@@ -142,8 +142,8 @@ public final class Mesh implements Agent {
         return openLinks(process).stream().anyMatch(link -> !link.equals(dialled.get(process)));
     }
 
-    public MemberAddresses whereabouts() {
-        return whereabouts;
+    public MemberAddresses memberAddresses() {
+        return memberAddresses;
     }
 
     VersionRange versions() {

@@ -16,11 +16,11 @@ import org.jspecify.annotations.Nullable;
  */
 final class SharedReads {
     /** A block that each of its readers must release once. */
-    final class Loan {
+    final class SharedBlock {
         final Block block;
         private int readers;
 
-        private Loan(Block block, int readers) {
+        private SharedBlock(Block block, int readers) {
             this.block = block;
             this.readers = readers;
         }
@@ -35,16 +35,16 @@ final class SharedReads {
     private record Place(Source source, Cursor cursor) {}
 
     private final ArrayDeque<Block> unused;
-    private final Map<Place, List<Consumer<@Nullable Loan>>> waiting = new HashMap<>();
+    private final Map<Place, List<Consumer<@Nullable SharedBlock>>> waiting = new HashMap<>();
 
     SharedReads(ArrayDeque<Block> unused) {
         this.unused = unused;
     }
 
     /** Gives the entries after a cursor, or null if they cannot be read. */
-    void read(Source source, Cursor from, Consumer<@Nullable Loan> done) {
+    void read(Source source, Cursor from, Consumer<@Nullable SharedBlock> done) {
         Place place = new Place(source, from);
-        List<Consumer<@Nullable Loan>> readers = waiting.computeIfAbsent(place, _ -> new ArrayList<>());
+        List<Consumer<@Nullable SharedBlock>> readers = waiting.computeIfAbsent(place, _ -> new ArrayList<>());
         readers.add(done);
         if (readers.size() > 1) {
             return;
@@ -52,11 +52,11 @@ final class SharedReads {
         Block block = unused.isEmpty() ? new Block(0) : unused.pop();
         source.store().read(from, source.visible(), block, found -> {
             waiting.remove(place);
-            Loan loan = found ? new Loan(block, readers.size()) : null;
+            SharedBlock shared = found ? new SharedBlock(block, readers.size()) : null;
             if (!found) {
                 unused.push(block);
             }
-            readers.forEach(reader -> reader.accept(loan));
+            readers.forEach(reader -> reader.accept(shared));
         });
     }
 }

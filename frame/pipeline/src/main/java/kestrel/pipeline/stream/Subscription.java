@@ -59,7 +59,7 @@ final class Subscription {
     /** The position came from outside the cluster, and no walk over the entries before it has reached it yet. */
     private boolean unproven;
 
-    private SharedReads.@Nullable Loan fromDisk;
+    private SharedReads.@Nullable SharedBlock fromDisk;
     private boolean reading;
     private boolean ended;
     /** Whether the entry that was last looked at is so old that the consumer must have been away. */
@@ -307,13 +307,13 @@ final class Subscription {
         host.platform().reached(RarePath.STREAM_SERVED_FROM_DISK);
         releaseBlock();
         reading = true;
-        scratch.reads().read(source, new Cursor(position, chain), loan -> {
+        scratch.reads().read(source, new Cursor(position, chain), shared -> {
             reading = false;
-            fromDisk = loan;
+            fromDisk = shared;
             if (ended) {
                 releaseBlock();
             }
-            if (loan == null && !ended) {
+            if (shared == null && !ended) {
                 endUnread();
             }
         });

@@ -72,7 +72,7 @@ public final class Group {
     private long skewMicros;
     private long lastStamp;
     private long quietSince;
-    private MemberAddresses whereabouts = MemberAddresses.NONE;
+    private MemberAddresses memberAddresses = MemberAddresses.NONE;
     private List<MemberAddresses.Tenure> tenures = List.of();
 
     public record Peer(int index, Link link) {}
@@ -203,11 +203,11 @@ public final class Group {
 
     /** Which machine this member takes each of the three to be. */
     List<MemberAddresses.Tenure> tenures() {
-        MemberAddresses now = host.mesh().whereabouts();
-        if (tenures.isEmpty() || !now.equals(whereabouts)) {
+        MemberAddresses now = host.mesh().memberAddresses();
+        if (tenures.isEmpty() || !now.equals(memberAddresses)) {
             tenures = names.stream().map(now::tenure).toList();
         }
-        whereabouts = now;
+        memberAddresses = now;
         return tenures;
     }
 

@@ -75,15 +75,15 @@ final class OwnProcesses {
     static boolean hasHoleOfItsOwn(ServiceStatus ledger, List<Hole> gaps) {
         boolean areInherited = !ledger.lost().isEmpty()
                 && ledger.lost().stream().allMatch(hole -> gaps.stream().anyMatch(gap -> gap.covers(hole)));
-        return ledger.wholeness().isHole() && !(ledger.whole() && areInherited);
+        return ledger.integrity().isHole() && !(ledger.whole() && areInherited);
     }
 
-    void step(ClusterHealth census, long nowNanos) {
+    void step(ClusterHealth health, long nowNanos) {
         if (nowNanos < askAt) {
             return;
         }
         askAt = nowNanos + GAP_NANOS;
-        Set<String> reporting = census.present().keySet();
+        Set<String> reporting = health.present().keySet();
         for (ProcessSpec process : mesh.spec().processes()) {
             String name = process.name();
             if (!name.equals(mesh.self())) {

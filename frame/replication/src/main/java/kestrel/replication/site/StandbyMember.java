@@ -59,7 +59,7 @@ public final class StandbyMember {
     private final SiteSpec site;
     private final SiteSpec.Standby spec;
     private final Store<?> store;
-    private final ClusterHealth census;
+    private final ClusterHealth health;
     private final Owner owner;
     private final FollowedSite followed;
     private final StandbyPeers peers;
@@ -88,11 +88,11 @@ public final class StandbyMember {
     private String shortfall = "it is starting";
     private long tickAt;
 
-    public StandbyMember(Group group, SiteSpec site, Store<?> store, ClusterHealth census, Owner owner) {
+    public StandbyMember(Group group, SiteSpec site, Store<?> store, ClusterHealth health, Owner owner) {
         this.group = group;
         this.site = site;
         this.store = store;
-        this.census = census;
+        this.health = health;
         this.owner = owner;
         spec = Objects.requireNonNull(site.standby());
         followed = new FollowedSite(group, spec, this::answerForLease);
@@ -131,7 +131,7 @@ public final class StandbyMember {
         if (speaksForSite() && nowNanos >= tickAt) {
             tickAt = MaintenanceSchedule.nextTick(nowNanos);
             shortfall = findShortfall();
-            processes.step(census, nowNanos);
+            processes.step(health, nowNanos);
             if (owner.loggedVenue() != null) {
                 derivation.step(nowNanos, owner::takenResults);
             }
@@ -176,7 +176,7 @@ public final class StandbyMember {
         if (learner != null && learner.lacksNext()) {
             return "the live site no longer has the next entries, in its log or its archive; make a new standby";
         }
-        if (census.isShortOfDisk()) {
+        if (health.isShortOfDisk()) {
             return "a disk of the standby is short, so it copies nothing";
         }
         if (!isOnlyHolder()) {
@@ -308,7 +308,7 @@ public final class StandbyMember {
             store.replaceWith(header -> header.output().position() > log.log.end());
         }
         learner = learner == null ? followed.learn(log) : learner;
-        if (!census.isShortOfDisk()) {
+        if (!health.isShortOfDisk()) {
             learner.append(
                     Math.max(owner.appliedPosition(), log.log.start()), entry -> cut == null || cut.admits(entry));
         }
@@ -352,7 +352,7 @@ public final class StandbyMember {
     }
 
     private String findShortfall() {
-        census.copyLive(liveServices);
+        health.copyLive(liveServices);
         Venue logged = owner.loggedVenue();
         for (int index = 0; logged != null && index < spec.twins().size(); index++) {
             if (!liveServices.get(index) && logged.placement().asideFrom(index) == 0) {
@@ -366,9 +366,9 @@ public final class StandbyMember {
         String ofGroups = cut == null ? "" : cut.shortfall(group.host.platform().nanos());
         return !ofGroups.isEmpty()
                 ? ofGroups
-                : census.heapCensus()
+                : health.clusterMemory()
                         .outgrown(
-                                census.heaps(),
+                                health.heaps(),
                                 partitionsMembers(),
                                 followed.heaps(),
                                 owner.stateBytes(),

@@ -17,7 +17,7 @@ public interface ArchiveMark {
      *
      * @param isThere whether this is the member's archive, and not what is left while that is away
      */
-    Finding keep(MemberAddresses whereabouts, Sites sites, BooleanSupplier isThere);
+    Finding keep(MemberAddresses memberAddresses, Sites sites, BooleanSupplier isThere);
 
     /** The same once the upgrade is final. With no marks, a restore by release 0.6.0 opens only on an operator's word. */
     default Finding takeBack(BooleanSupplier isThere) {

@@ -84,7 +84,7 @@ public final class ClusterHealth {
         return health != null && health.liveServices().contains(service);
     }
 
-    boolean isWhole(int service, String process) {
+    boolean isVerified(int service, String process) {
         Health health = present.get(process);
         return health != null && health.wholeServices().contains(service);
     }
@@ -132,7 +132,7 @@ public final class ClusterHealth {
         return heaps;
     }
 
-    public ClusterMemory heapCensus() {
+    public ClusterMemory clusterMemory() {
         return memory;
     }
 

@@ -23,26 +23,26 @@ public final class Isolation {
     private static final int MOVES_AT_ONCE = 8;
 
     private final ClusterSpec spec;
-    private final ClusterHealth census;
+    private final ClusterHealth health;
     private final List<String> relays;
     private Placement placement;
 
-    private Isolation(ClusterSpec spec, Placement placement, ClusterHealth census) {
+    private Isolation(ClusterSpec spec, Placement placement, ClusterHealth health) {
         this.spec = spec;
         this.placement = placement;
-        this.census = census;
+        this.health = health;
         relays = Relays.of(spec);
     }
 
     /** The venue with the next moves begun, or null if none is needed, or none can be made now. */
-    public static @Nullable Venue plan(ClusterSpec spec, Venue venue, ClusterHealth census) {
+    public static @Nullable Venue plan(ClusterSpec spec, Venue venue, ClusterHealth health) {
         Placement before = venue.placement();
         if (before.isolated().isEmpty()
                 || moves(before) > 0
                 || !before.twins().stream().allMatch(spec::hasAll)) {
             return null;
         }
-        Isolation plan = new Isolation(spec, before, census);
+        Isolation plan = new Isolation(spec, before, health);
         before.isolated().forEach(plan::seekOwnHosts);
         if (moves(plan.placement) == 0) {
             before.isolated().forEach(plan::moveNeighbours);
@@ -81,7 +81,7 @@ public final class Isolation {
     /** None while the service is moving or lacks a whole twin, and none that would fail together with the twin that stays. */
     private Stream<ProcessSpec> destinations(int service, String from) {
         List<String> holders = placement.twins().get(service);
-        if (holders.size() > Placement.TWINS || !holders.stream().allMatch(twin -> census.isWhole(service, twin))) {
+        if (holders.size() > Placement.TWINS || !holders.stream().allMatch(twin -> health.isVerified(service, twin))) {
             return Stream.empty();
         }
         ProcessSpec stayer = stayer(service, from);
@@ -90,14 +90,14 @@ public final class Isolation {
                 .filter(process -> process.role() == Role.MATCHING || process.role() == Role.SPARE)
                 .filter(process -> stayer.closeness(process) <= closeness)
                 .filter(process -> isFree(process.name()) && !holders.contains(process.name()))
-                .filter(process -> census.heapCensus()
+                .filter(process -> health.clusterMemory()
                         .shortfall(placement.twins(), service, process.name())
                         .isEmpty());
     }
 
     private boolean isFree(String process) {
-        return census.isPresent(process)
-                && !census.isDegraded(process)
+        return health.isPresent(process)
+                && !health.isDegraded(process)
                 && !relays.contains(process)
                 && !placement.isReserved(process);
     }

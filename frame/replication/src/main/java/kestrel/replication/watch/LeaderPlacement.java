@@ -183,7 +183,7 @@ final class LeaderPlacement {
                 .map(Rival::name)
                 .toList();
         if (consensus.handOver(successors::contains, nowNanos)) {
-            group.reached(RarePath.SICK_LEADER_REPLACED);
+            group.reached(RarePath.DEGRADED_LEADER_REPLACED);
         }
     }
 

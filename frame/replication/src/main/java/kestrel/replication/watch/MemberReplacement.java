@@ -48,7 +48,7 @@ public final class MemberReplacement {
     private final Group group;
     private final Mesh mesh;
     private final Leaders leaders;
-    private final ClusterHealth census;
+    private final ClusterHealth health;
     private long lostAt = NEVER;
     private @Nullable Tenure awaited;
     private long awaitedSince;
@@ -56,10 +56,10 @@ public final class MemberReplacement {
     private int looks;
     private final Set<String> noted = new HashSet<>();
 
-    public MemberReplacement(Group group, Leaders leaders, ClusterHealth census) {
+    public MemberReplacement(Group group, Leaders leaders, ClusterHealth health) {
         this.group = group;
         this.leaders = leaders;
-        this.census = census;
+        this.health = health;
         mesh = group.host.mesh();
         mesh.onCall(
                 MessageType.ASK_ADDRESS,
@@ -77,7 +77,7 @@ public final class MemberReplacement {
                 answer.accept(new Encoder().text("it has yet to hear from funds"));
                 return;
             }
-            Tenure tenure = mesh.whereabouts().tenure(member.name());
+            Tenure tenure = mesh.memberAddresses().tenure(member.name());
             worker.submit(
                     () -> starts
                             ? starter.start(member, venue.placement(), tenure)
@@ -95,7 +95,7 @@ public final class MemberReplacement {
             return;
         }
         lostAt = Math.min(lostAt, nowNanos);
-        Tenure tenure = mesh.whereabouts().tenure(name);
+        Tenure tenure = mesh.memberAddresses().tenure(name);
         awaitedSince = tenure.equals(awaited) ? awaitedSince : nowNanos;
         awaited = tenure;
         long patience = group.host.tuning().nanos(Setting.REPLACE_MEMBER_MS);
@@ -135,11 +135,11 @@ public final class MemberReplacement {
                 ROOM_PER_STATE_BYTE * stateBytes, MemoryUse.heapBytes(mesh.platform(), spec.tuning()) / 10 * 9);
         return spec.processes().stream()
                 .filter(spare -> spare.role() == Role.SPARE
-                        && census.isPresent(spare.name())
-                        && !census.isDiskFull(spare.name()))
+                        && health.isPresent(spare.name())
+                        && !health.isDiskFull(spare.name()))
                 .filter(spare -> survivors.stream().allMatch(other -> other.closeness(spare) <= other.closeness(lost)))
                 .filter(spare -> spare.address().host().equals(lost.address().host())
-                        || census.heapCensus().heapOf(spare.name()) >= leastHeap)
+                        || health.clusterMemory().heapOf(spare.name()) >= leastHeap)
                 .toList();
     }
 

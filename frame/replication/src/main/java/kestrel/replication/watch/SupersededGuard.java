@@ -42,7 +42,7 @@ public final class SupersededGuard {
     private final ArchivePoller<Optional<Finding>> vigil;
 
     // Read by the looks.
-    private volatile MemberAddresses whereabouts = MemberAddresses.NONE;
+    private volatile MemberAddresses memberAddresses = MemberAddresses.NONE;
     private volatile Sites sites = Sites.FIRST;
     private volatile boolean keepsMark = true;
 
@@ -71,7 +71,7 @@ public final class SupersededGuard {
             tellOthers(nowNanos);
             return false;
         }
-        follow(mesh.whereabouts(), venue == null ? sites : venue.sites());
+        follow(mesh.memberAddresses(), venue == null ? sites : venue.sites());
         if (venue != null && venue.rulebook().includes(Rulebook.V0_7)) {
             keepsMark = false;
         }
@@ -96,8 +96,8 @@ public final class SupersededGuard {
     }
 
     private void follow(MemberAddresses known, Sites now) {
-        if (!mark.equals(ArchiveMark.NONE) && !(known.placesAllAs(whereabouts) && now.equals(sites))) {
-            whereabouts = known;
+        if (!mark.equals(ArchiveMark.NONE) && !(known.placesAllAs(memberAddresses) && now.equals(sites))) {
+            memberAddresses = known;
             sites = now;
             vigil.lookSoon();
         }
@@ -110,7 +110,7 @@ public final class SupersededGuard {
                     ofNotice(archive.afreshAfter(history))
                             .or(() -> Optional.of(
                                     keepsMark
-                                            ? mark.keep(whereabouts, sites, host::isArchiveThere)
+                                            ? mark.keep(memberAddresses, sites, host::isArchiveThere)
                                             : mark.takeBack(host::isArchiveThere))));
         } catch (UncheckedIOException _) {
             return new ArchivePoller.Look<>(false, ofNotice(glance()));

@@ -5,7 +5,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Turns a run of looks at one process into a verdict that neither a hiccup nor flapping keeps changing. */
 final class Suspicion {
-    static final long SICK_AFTER_NANOS = 400_000_000;
+    static final long DEGRADED_AFTER_NANOS = 400_000_000;
     static final long FIRST_HOLD_NANOS = 2_000_000_000;
     private static final long LONGEST_HOLD_NANOS = 16_000_000_000L;
     private static final int GRAVE_TIMES = 4;
@@ -19,9 +19,9 @@ final class Suspicion {
     /** Takes one look, which stands for {@link Probes#TICK_NANOS}, so that a pause of the judge is no evidence. */
     void observe(@Nullable Degradation seen, long nowNanos) {
         // Good looks count half, so a process that is bad for over a third of the time is found in the end.
-        badNanos =
-                Math.clamp(badNanos + (seen == null ? -Probes.TICK_NANOS / 2 : Probes.TICK_NANOS), 0, SICK_AFTER_NANOS);
-        if (badNanos == SICK_AFTER_NANOS) {
+        badNanos = Math.clamp(
+                badNanos + (seen == null ? -Probes.TICK_NANOS / 2 : Probes.TICK_NANOS), 0, DEGRADED_AFTER_NANOS);
+        if (badNanos == DEGRADED_AFTER_NANOS) {
             if (verdict == null) {
                 boolean relapse = nowNanos - wellAt < LONGEST_HOLD_NANOS;
                 holdNanos = relapse ? Math.min(2 * holdNanos, LONGEST_HOLD_NANOS) : FIRST_HOLD_NANOS;
@@ -45,7 +45,7 @@ final class Suspicion {
 
     /** For a fault that needs no more looks. */
     void convict(Degradation seen, long nowNanos) {
-        badNanos = SICK_AFTER_NANOS;
+        badNanos = DEGRADED_AFTER_NANOS;
         observe(seen, nowNanos);
     }
 
@@ -56,6 +56,6 @@ final class Suspicion {
 
     /** Whether the verdict rests on the latest looks, and is not only being held. */
     boolean isAcute() {
-        return badNanos == SICK_AFTER_NANOS;
+        return badNanos == DEGRADED_AFTER_NANOS;
     }
 }

@@ -28,44 +28,44 @@ public final class TwinReplacement {
     private TwinReplacement() {}
 
     /** The venue with such twins moved far from their survivors, to the least loaded processes, or null if none needs to move. */
-    public static @Nullable Venue plan(ClusterSpec spec, Venue venue, ClusterHealth census, long nowNanos) {
+    public static @Nullable Venue plan(ClusterSpec spec, Venue venue, ClusterHealth health, long nowNanos) {
         long patience = spec.tuning().nanos(Setting.REPLACE_TWIN_MS);
         // Each new placement goes to every process. That is a load, which makes others look degraded, so moves are
         // gathered.
-        boolean mayMove = census.unmovedNanos(nowNanos) > patience / 4;
+        boolean mayMove = health.unmovedNanos(nowNanos) > patience / 4;
         List<List<String>> twins = new ArrayList<>(venue.placement().twins());
         for (int service = 0; service < twins.size(); service++) {
             if (twins.get(service).size() > Placement.TWINS) {
                 twins.set(
                         service,
                         afterMove(
-                                census,
+                                health,
                                 service,
                                 venue.placement().withTwins(twins),
-                                name -> census.absentNanos(name, nowNanos) > patience));
+                                name -> health.absentNanos(name, nowNanos) > patience));
                 continue;
             }
             if (twins.get(service).size() == 1) {
                 // A restore by a release up to 0.4.0 could leave settlement so.
-                twins.set(service, moved(spec, census, venue.placement().withTwins(twins), service, 1, _ -> true));
+                twins.set(service, moved(spec, health, venue.placement().withTwins(twins), service, 1, _ -> true));
                 continue;
             }
             for (int copy = 0; mayMove && copy < twins.get(service).size(); copy++) {
                 List<String> holders = twins.get(service);
                 // The new twin copies a whole one. Without one, the absent twin's disk is needed.
-                if (census.absentNanos(holders.get(copy), nowNanos) > patience
-                        && canSpareAbsent(census, venue.placement(), service)) {
+                if (health.absentNanos(holders.get(copy), nowNanos) > patience
+                        && canSpareAbsent(health, venue.placement(), service)) {
                     twins.set(
-                            service, moved(spec, census, venue.placement().withTwins(twins), service, copy, _ -> true));
-                } else if (census.degradedNanos(holders.get(copy), nowNanos) > patience + Suspicion.FIRST_HOLD_NANOS
-                        && isSound(census, service, holders.get(1 - copy))
+                            service, moved(spec, health, venue.placement().withTwins(twins), service, copy, _ -> true));
+                } else if (health.degradedNanos(holders.get(copy), nowNanos) > patience + Suspicion.FIRST_HOLD_NANOS
+                        && isSound(health, service, holders.get(1 - copy))
                         && spec.hasAll(holders)) {
                     // A twin that still works is not given up for one that would fail together with the other.
                     ProcessSpec other = spec.process(holders.get(1 - copy));
                     int closeness = other.closeness(spec.process(holders.get(copy)));
                     Predicate<ProcessSpec> isGain =
-                            to -> !census.isDegraded(to.name()) && other.closeness(to) <= closeness;
-                    twins.set(service, moved(spec, census, venue.placement().withTwins(twins), service, copy, isGain));
+                            to -> !health.isDegraded(to.name()) && other.closeness(to) <= closeness;
+                    twins.set(service, moved(spec, health, venue.placement().withTwins(twins), service, copy, isGain));
                 }
             }
         }
@@ -97,34 +97,34 @@ public final class TwinReplacement {
 
     /** Of three copies, the leaver goes once the others are whole, or else one that stays away. */
     private static List<String> afterMove(
-            ClusterHealth census, int service, Placement placement, Predicate<String> isLost) {
+            ClusterHealth health, int service, Placement placement, Predicate<String> isLost) {
         List<String> holders = placement.twins().get(service);
         List<String> rest = new ArrayList<>(holders);
-        if (holders.stream().skip(1).allMatch(holder -> census.isWhole(service, holder))) {
+        if (holders.stream().skip(1).allMatch(holder -> health.isVerified(service, holder))) {
             rest.removeFirst();
-        } else if (canSpareAbsent(census, placement, service)) {
+        } else if (canSpareAbsent(health, placement, service)) {
             holders.stream().filter(isLost).findFirst().ifPresent(rest::remove);
         }
         return List.copyOf(rest);
     }
 
-    private static boolean isSound(ClusterHealth census, int service, String process) {
-        return census.isWhole(service, process) && !census.isDegraded(process);
+    private static boolean isSound(ClusterHealth health, int service, String process) {
+        return health.isVerified(service, process) && !health.isDegraded(process);
     }
 
     /**
      * An absent twin's pins stop the venue in the end, and an archive can take hours to read or be damaged for good. So once
      * a disk is short, a whole log is enough. The twin is still asked for its archive if it returns.
      */
-    private static boolean canSpareAbsent(ClusterHealth census, Placement placement, int service) {
-        boolean pressed = service == placement.settlementIndex() && census.isShortOfDisk();
+    private static boolean canSpareAbsent(ClusterHealth health, Placement placement, int service) {
+        boolean pressed = service == placement.settlementIndex() && health.isShortOfDisk();
         return placement.twins().get(service).stream()
-                .anyMatch(holder -> census.isWhole(service, holder) || (pressed && census.lacksOnlyArchive(holder)));
+                .anyMatch(holder -> health.isVerified(service, holder) || (pressed && health.lacksOnlyArchive(holder)));
     }
 
     private static List<String> moved(
             ClusterSpec spec,
-            ClusterHealth census,
+            ClusterHealth health,
             Placement placement,
             int service,
             int copy,
@@ -139,13 +139,13 @@ public final class TwinReplacement {
         List<String> changed = new ArrayList<>(holders);
         spec.processes().stream()
                 .filter(process -> process.role() != Role.FUNDS && process.role() != Role.GATEWAY)
-                .filter(process -> census.isPresent(process.name()) && !holders.contains(process.name()))
-                .filter(process -> census.heapCensus()
+                .filter(process -> health.isPresent(process.name()) && !holders.contains(process.name()))
+                .filter(process -> health.clusterMemory()
                         .shortfall(twins, service, process.name())
                         .isEmpty())
-                .filter(wanted.and(process -> !census.isDiskFull(process.name())))
+                .filter(wanted.and(process -> !health.isDiskFull(process.name())))
                 .min(Comparator.comparingInt(closeness)
-                        .thenComparing(process -> census.isDegraded(process.name()))
+                        .thenComparing(process -> health.isDegraded(process.name()))
                         .thenComparing(process -> relays.contains(process.name()))
                         .thenComparing(process -> placement.isReserved(process.name()))
                         .thenComparingInt(process -> placement.load(process.name())))

@@ -27,9 +27,9 @@ class OwnProcessesTest {
         assertThat(isOwn(ReplicaIntegrity.ARCHIVE_HOLE, GAPS)).isTrue();
     }
 
-    private static boolean isOwn(ReplicaIntegrity wholeness, List<Hole> lost) {
+    private static boolean isOwn(ReplicaIntegrity integrity, List<Hole> lost) {
         Encoder sent = new Encoder();
-        new ServiceStatus(ServiceNames.SETTLEMENT, true, wholeness, lost, 0, 0, 0, 0, 0, 0, 0, 0, 0, "", "", List.of())
+        new ServiceStatus(ServiceNames.SETTLEMENT, true, integrity, lost, 0, 0, 0, 0, 0, 0, 0, 0, 0, "", "", List.of())
                 .write(sent);
         return OwnProcesses.hasHoleOfItsOwn(ServiceStatus.read(Decoder.of(sent.toArray())), GAPS);
     }

@@ -21,7 +21,7 @@ class ClusterMemoryTest {
     private static final List<List<String>> TWINS =
             List.of(MATCHING, MATCHING, MATCHING, List.of("settlement-0", "settlement-1"));
 
-    private final ClusterMemory census = new ClusterMemory();
+    private final ClusterMemory memory = new ClusterMemory();
 
     ClusterMemoryTest() {
         MATCHING.forEach(process -> report(process, 3000, twin(QUIET_SHARD, 1), twin(DEEP_SHARD, 511)));
@@ -31,13 +31,13 @@ class ClusterMemoryTest {
     @Test
     void aProcessTakesAShardOnlyIfItCouldHoldEveryBook() {
         report("spare-0", 1000);
-        assertThat(census.shortfall(TWINS, QUIET_SHARD, "spare-0").orElseThrow())
+        assertThat(memory.shortfall(TWINS, QUIET_SHARD, "spare-0").orElseThrow())
                 .startsWith("spare-0 has 1000 MiB of heap, and would need 1154");
-        assertThat(census.shortfall(TWINS, TRANSFERS, "spare-0")).isEmpty();
+        assertThat(memory.shortfall(TWINS, TRANSFERS, "spare-0")).isEmpty();
 
         report("spare-0", 1200);
-        assertThat(census.shortfall(TWINS, DEEP_SHARD, "spare-0")).isEmpty();
-        assertThat(census.shortfall(TWINS, SETTLEMENT, "spare-0")).isPresent();
+        assertThat(memory.shortfall(TWINS, DEEP_SHARD, "spare-0")).isEmpty();
+        assertThat(memory.shortfall(TWINS, SETTLEMENT, "spare-0")).isPresent();
     }
 
     @Test
@@ -46,28 +46,28 @@ class ClusterMemoryTest {
         Heaps smaller = new Heaps(1000 * MIB, 1200 * MIB, 2000 * MIB, 1);
         Heaps smallest = new Heaps(1000 * MIB, 1000 * MIB, 2000 * MIB, 1);
 
-        assertThat(census.outgrown(live, List.of(), live, 3000 * MIB, SETTLEMENT))
+        assertThat(memory.outgrown(live, List.of(), live, 3000 * MIB, SETTLEMENT))
                 .isEmpty();
-        assertThat(census.outgrown(smaller, List.of(), live, 400 * MIB, SETTLEMENT))
+        assertThat(memory.outgrown(smaller, List.of(), live, 400 * MIB, SETTLEMENT))
                 .isEmpty();
-        assertThat(census.outgrown(smaller, List.of(), live, 500 * MIB, SETTLEMENT)
+        assertThat(memory.outgrown(smaller, List.of(), live, 500 * MIB, SETTLEMENT)
                         .orElseThrow())
                 .startsWith("a funds process");
-        assertThat(census.outgrown(smallest, List.of(), live, 0, SETTLEMENT).orElseThrow())
+        assertThat(memory.outgrown(smallest, List.of(), live, 0, SETTLEMENT).orElseThrow())
                 .startsWith("a matching process");
     }
 
     @Test
     void booksAndSettlementInOneProcessHaveHalfOfItEach() {
-        assertThat(census.shortfall(TWINS, SETTLEMENT, "matching-0")).isPresent();
-        assertThat(census.shortfall(TWINS, DEEP_SHARD, "settlement-0")).isEmpty();
+        assertThat(memory.shortfall(TWINS, SETTLEMENT, "matching-0")).isPresent();
+        assertThat(memory.shortfall(TWINS, DEEP_SHARD, "settlement-0")).isEmpty();
     }
 
     @Test
     void oneAsLargeAsThePresentHoldersAlwaysDoes() {
         report("matching-0", 3000, twin(DEEP_SHARD, 2048));
         report("spare-0", 3000);
-        assertThat(census.shortfall(TWINS, DEEP_SHARD, "spare-0")).isEmpty();
+        assertThat(memory.shortfall(TWINS, DEEP_SHARD, "spare-0")).isEmpty();
     }
 
     @Test
@@ -76,8 +76,8 @@ class ClusterMemoryTest {
         report("matching-0", 3000, twin(DEEP_SHARD, 2048));
         report("matching-2", 3000, twin(QUIET_SHARD, 1024));
 
-        assertThat(census.shortfall(apart, DEEP_SHARD, "matching-2")).isPresent();
-        assertThat(census.smallest(List.of(), apart, 1, (_, _) -> true).bookHolders())
+        assertThat(memory.shortfall(apart, DEEP_SHARD, "matching-2")).isPresent();
+        assertThat(memory.smallest(List.of(), apart, 1, (_, _) -> true).bookHolders())
                 .contains(
                         new BookHolder(3000 * MIB, Map.of(DEEP_SHARD, places(2048))),
                         new BookHolder(3000 * MIB, Map.of(QUIET_SHARD, places(1024))));
@@ -94,7 +94,7 @@ class ClusterMemoryTest {
     }
 
     private List<Long> takenOnDeepShard(List<String> live) {
-        return census.smallest(List.of(), TWINS, 2, (process, _) -> live.contains(process)).bookHolders().stream()
+        return memory.smallest(List.of(), TWINS, 2, (process, _) -> live.contains(process)).bookHolders().stream()
                 .map(holder -> holder.places()
                         .getOrDefault(DEEP_SHARD, BookUse.NONE)
                         .taken()
@@ -103,7 +103,7 @@ class ClusterMemoryTest {
     }
 
     private void report(String process, long heapMib, MemoryUse.Twin... twins) {
-        census.onReport(process, new MemoryUse(heapMib * MIB, List.of(twins)));
+        memory.onReport(process, new MemoryUse(heapMib * MIB, List.of(twins)));
     }
 
     private static MemoryUse.Twin twin(int service, long mib) {

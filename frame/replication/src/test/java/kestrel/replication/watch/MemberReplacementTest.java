@@ -45,11 +45,11 @@ class MemberReplacementTest {
             Tuning.DEFAULT);
 
     private record Healer(
-            Mesh mesh, Leaders leaders, ClusterHealth census, MemberReplacement replacement, BooleanSupplier leads)
+            Mesh mesh, Leaders leaders, ClusterHealth health, MemberReplacement replacement, BooleanSupplier leads)
             implements Agent {
         @Override
         public long step(long nowNanos) {
-            census.step(nowNanos);
+            health.step(nowNanos);
             replacement.step(new Membership(Membership.Phase.OUT, 2), leads.getAsBoolean(), 0, nowNanos);
             return mesh.step(nowNanos);
         }
@@ -63,9 +63,9 @@ class MemberReplacementTest {
         mesh.listen();
         Host host = new Host(mesh, world.host("a").disk());
         Leaders leaders = new Leaders(mesh);
-        ClusterHealth census = new ClusterHealth(host, leaders);
+        ClusterHealth health = new ClusterHealth(host, leaders);
         return new Healer(
-                mesh, leaders, census, new MemberReplacement(new Group(host, 0), leaders, census), () -> this.leads);
+                mesh, leaders, health, new MemberReplacement(new Group(host, 0), leaders, health), () -> this.leads);
     });
 
     @Test

@@ -37,10 +37,10 @@ class UnknownTwinTest {
     private static final Placement PLACEMENT = new Placement(Collections.nCopies(3, List.of("removed", "known")));
     private static final List<Integer> ALL = List.of(0, 1, 2);
 
-    private record Counting(Mesh mesh, ClusterHealth census) implements Agent {
+    private record Counting(Mesh mesh, ClusterHealth health) implements Agent {
         @Override
         public long step(long nowNanos) {
-            census.step(nowNanos);
+            health.step(nowNanos);
             return mesh.step(nowNanos);
         }
     }
@@ -73,7 +73,7 @@ class UnknownTwinTest {
         report("known", ALL, null);
         run();
 
-        assertThat(Isolation.plan(LEADERS, venue(PLACEMENT.withIsolated(List.of(0))), leader.census()))
+        assertThat(Isolation.plan(LEADERS, venue(PLACEMENT.withIsolated(List.of(0))), leader.health()))
                 .isNull();
     }
 
@@ -88,7 +88,7 @@ class UnknownTwinTest {
         return TwinReplacement.plan(
                 LEADERS,
                 venue(PLACEMENT),
-                leader.census(),
+                leader.health(),
                 leader.mesh().platform().nanos());
     }
 

@@ -28,11 +28,11 @@ import org.jspecify.annotations.Nullable;
  * of use and another needs its room.
  */
 public final class SessionStoreCalls {
-    public static final int MAX_TAPES_OF_KEY = 4096;
-    private static final int MAX_TAPES = 1 << 16;
+    public static final int MAX_STORES_OF_KEY = 4096;
+    private static final int MAX_STORES = 1 << 16;
 
     /** Redirects are never dropped, so they get only one part in this many of either number. */
-    private static final int SIGNPOST_PART = 4;
+    private static final int REDIRECT_PART = 4;
     /** One key may have one part in this many of the room. */
     static final int KEY_PART = 4;
     /** While orders are refused, enough for sessions to log on and hear of their cancels. */
@@ -152,14 +152,14 @@ public final class SessionStoreCalls {
                 roomOf(keyTag, sessionStore),
                 windowBytes(bytesByKey.get(keyTag)),
                 context.micros(),
-                sessionStores.sealed(sessionStore) <= SessionStoreCall.SIGNPOST_BYTES
+                sessionStores.sealed(sessionStore) <= SessionStoreCall.REDIRECT_BYTES
                         && mayHavePredecessor(caller, call.name()),
                 sessionStore == NONE && hasRoomForRedirect(keyTag));
     }
 
     private boolean hasRoomForRedirect(long keyTag) {
-        return countsByKey.get(keyTag) < MAX_TAPES_OF_KEY / SIGNPOST_PART
-                && sessionStores.size() < MAX_TAPES / SIGNPOST_PART
+        return countsByKey.get(keyTag) < MAX_STORES_OF_KEY / REDIRECT_PART
+                && sessionStores.size() < MAX_STORES / REDIRECT_PART
                 && !isTight(bytesByKey.get(keyTag));
     }
 
@@ -228,7 +228,7 @@ public final class SessionStoreCalls {
     private boolean isOutOfUse(int sessionStore) {
         return sessionStores.isIdle(sessionStore)
                 || (sessionStores.usedMicros(sessionStore) < context.micros() - ABANDONED_MICROS
-                        && sessionStores.sealed(sessionStore) != SessionStoreCall.SIGNPOST_BYTES);
+                        && sessionStores.sealed(sessionStore) != SessionStoreCall.REDIRECT_BYTES);
     }
 
     /** A revoked key's session stores have gone, so it may have had any. */
@@ -247,10 +247,10 @@ public final class SessionStoreCalls {
 
     private boolean makeRoomForSessionStore(long keyTag) {
         return evictUntil(
-                        () -> countsByKey.get(keyTag) < MAX_TAPES_OF_KEY,
+                        () -> countsByKey.get(keyTag) < MAX_STORES_OF_KEY,
                         countsByKey,
                         each -> sessionStores.keyTag(each) == keyTag)
-                && evictUntil(() -> sessionStores.size() < MAX_TAPES, countsByKey, _ -> true)
+                && evictUntil(() -> sessionStores.size() < MAX_STORES, countsByKey, _ -> true)
                 && evictUntil(() -> takenBytes() < capacity.limits().sessionStoreBytes(), bytesByKey, _ -> true)
                 && makeRoomInBudget(keyTag, NONE, LEAST_ROOM_BYTES);
     }
@@ -361,7 +361,7 @@ public final class SessionStoreCalls {
         }
         long length = call.end() - Math.max(sessionStores.start(sessionStore), call.seal() ? call.start() : 0);
         long growth = length - takenBy(sessionStore);
-        boolean full = length > Math.max(sessionStores.length(sessionStore), SessionStoreCall.MAX_TAPE_BYTES)
+        boolean full = length > Math.max(sessionStores.length(sessionStore), SessionStoreCall.MAX_STORE_BYTES)
                 || (growth > 0 && !makeRoomForBytes(sessionStore, growth) && !mayOverdraw(sessionStore, length));
         return full
                 ? Reason.AT_CAPACITY

@@ -31,7 +31,7 @@ import org.jspecify.annotations.Nullable;
 /** Takes from shard logs and the ledger what concerns this partition's accounts, and writes it as {@link Effect}s. */
 public final class EffectWriter implements FeedbackReducer {
     private final int partition;
-    private final SplitInFlight heirs;
+    private final SplitInFlight split;
     private final Encoder out = new Encoder(4096);
     private final Decoder written = new Decoder();
     private final ResultReader results = new ResultReader();
@@ -64,7 +64,7 @@ public final class EffectWriter implements FeedbackReducer {
     private final long[] earlierLeft;
 
     public EffectWriter(FundsState state) {
-        heirs = new SplitInFlight(state);
+        split = new SplitInFlight(state);
         results.states.skipLabels();
         partition = state.partition;
         listing = state.listing();
@@ -81,12 +81,12 @@ public final class EffectWriter implements FeedbackReducer {
 
     @Override
     public boolean needsWholeEntries() {
-        return heirs.awaitRequests();
+        return split.awaitRequests();
     }
 
     @Override
     public boolean isPastSplit() {
-        return heirs.awaitNothing();
+        return split.awaitNothing();
     }
 
     @Override
@@ -142,7 +142,7 @@ public final class EffectWriter implements FeedbackReducer {
                 ledger.postings(takesInherited(true) ? inheritedPoster : poster);
             } else if (kind == LedgerRecord.TRANSFER) {
                 long account = ledger.transfer.account;
-                if (takesInherited(heirs.share(account)) || owns(account)) {
+                if (takesInherited(split.share(account)) || owns(account)) {
                     movements[lane]++;
                     netting.post(lane, account, ledger.transfer.asset, ledger.transfer.units);
                 }
@@ -178,7 +178,7 @@ public final class EffectWriter implements FeedbackReducer {
     /** Takes back the count of the latest request, which has more to come. */
     private int uncount() {
         if (counted && inherited) {
-            heirs.putBackRequest(lane);
+            split.putBackRequest(lane);
         }
         return counted ? -1 : 0;
     }
@@ -194,23 +194,23 @@ public final class EffectWriter implements FeedbackReducer {
     }
 
     private int count(long account) {
-        inherited = heirs.awaitRequests() && heirs.takeRequest(lane, account);
+        inherited = split.awaitRequests() && split.takeRequest(lane, account);
         counted = inherited || owns(account);
         return counted ? 1 : 0;
     }
 
     /** Whether a movement in the ledger was made before a split, given that it concerns the partition that was divided. */
     private boolean takesInherited(boolean concerned) {
-        boolean takes = concerned && heirs.awaitMovements(lane);
+        boolean takes = concerned && split.awaitMovements(lane);
         if (takes) {
-            heirs.takeMovement(lane);
+            split.takeMovement(lane);
         }
         return takes;
     }
 
     /** Both halves hold the amount as unsettled, whichever has the account now. */
     private void onInheritedPosting(long account, int asset, long units) {
-        if (heirs.share(account)) {
+        if (split.share(account)) {
             netting.post(lane, account, asset, units);
         }
     }
@@ -226,7 +226,7 @@ public final class EffectWriter implements FeedbackReducer {
         endPostings();
         settlingLanes.set(lane);
         int author = Stamp.partition(stamp);
-        boolean isInherited = takesInherited(heirs.descendFrom(author));
+        boolean isInherited = takesInherited(split.descendFrom(author));
         if (isInherited || author == partition) {
             movements[lane]++;
             ledger.postings(isInherited ? inheritedPoster : poster);

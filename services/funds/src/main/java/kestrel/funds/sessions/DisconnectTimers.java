@@ -369,7 +369,7 @@ public final class DisconnectTimers {
 
     private boolean mayBeRenewed(int timer) {
         Caller last = renewers.get(timer);
-        return context.isRationing(
+        return context.isHeldByQuota(
                 timers.keyTag(timer), last == null ? -1 : last.origin(), last == null ? 0 : last.connection());
     }
 

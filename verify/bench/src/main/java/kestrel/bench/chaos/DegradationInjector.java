@@ -34,7 +34,7 @@ final class DegradationInjector {
     /** Its own notes are the proof, since a process with a narrow link may be too slow to give its status. */
     void awaitPassedOver(String patient, Degradation cause, int notesFrom) {
         stage.expect(
-                patient + " to be found sick, with " + Words.of(cause),
+                patient + " to be found degraded, with " + Words.of(cause),
                 () -> stage.target.output(patient).indexOf(cause.describe(), notesFrom) >= 0);
     }
 

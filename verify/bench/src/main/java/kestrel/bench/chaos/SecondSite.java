@@ -2,7 +2,6 @@ package kestrel.bench.chaos;
 
 import java.time.Duration;
 import kestrel.bench.Target;
-import kestrel.bench.Wait;
 import kestrel.cluster.Cluster;
 import kestrel.cluster.ClusterPlan;
 import kestrel.cluster.CommandException;
@@ -12,6 +11,7 @@ import kestrel.cluster.Progress;
 import kestrel.cluster.ScratchCluster;
 import kestrel.operations.Standby;
 import kestrel.platform.Address;
+import kestrel.runtime.Wait;
 
 /** A standby for a run's cluster, with its witness, in a temporary folder. */
 final class SecondSite implements AutoCloseable {

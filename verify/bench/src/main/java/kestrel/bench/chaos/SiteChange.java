@@ -106,7 +106,7 @@ enum SiteChange implements Scenario {
     @Override
     public Map<Setting, Long> arrange(Settings settings, Scale scale) {
         if (this == LOSE_SITE && settings.api != ApiKind.BINARY) {
-            throw new CommandException("lose-site uses only the binary door");
+            throw new CommandException("lose-site uses only the binary API");
         }
         return Scenario.snapshotsWithinSeconds(settings);
     }

@@ -48,7 +48,7 @@ class BrokenApiTest {
         ClusterFolder folder = ClusterFolder.create(dir.resolve("cluster"), new ClusterPlan(Layout.SMALL), LISTING);
         Address address =
                 Objects.requireNonNull(folder.member("gateway-0").endpoints().http());
-        Error broken = new NoClassDefFoundError("the door");
+        Error broken = new NoClassDefFoundError("the API");
         CompletableFuture<Throwable> failure = new CompletableFuture<>();
         // Its only thread ends by itself, and closes the port.
         ApiServers apis = apisOf(folder, failure::complete);

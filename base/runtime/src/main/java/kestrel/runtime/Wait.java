@@ -1,10 +1,10 @@
-package kestrel.bench;
+package kestrel.runtime;
 
 import java.time.Duration;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 
-/** Waiting, for the thread that directs a run. */
+/** Polls a condition, on a thread that may block. Never for an event loop. */
 public final class Wait {
     private static final long POLL_NANOS = 20_000_000;
 

@@ -153,3 +153,10 @@ The gap is near its aim of 120 ms, and the slow spell misses its 0.5 s.
 4. **The check of the busiest pair** is one thread, which took 0.4 to 0.6 of the rate. Its profile is flat, and mostly misses in hash maps.
 
 A thousand machines were not tried, and 250 namespaces were not run again.
+
+## The questions for the release
+
+Each was written before its machines were borrowed.
+
+1. **On the manual's eleven machines at 300,000 a second, how does the release compare with the floor and with 0.6.0, how often do leaders change in ten calm minutes, and what do a zone's loss and return cost?**
+   One host has no tunnel, no stolen time and no real zones. It takes the eleven and a twelfth for `bench`, and both releases run on the same ones in turn.

@@ -39,6 +39,7 @@ public final class PlanOptions {
     public void size(ClusterPlan plan, Sizing sizing) {
         shape.partitions = Math.max(shape.partitions, sizing.partitions());
         sizing.fit(plan, shape.partitions);
+        plan.tuning = sizing.tune(plan.tuning, shape.shards);
     }
 
     public Listing listing(ClusterPlan plan) {

@@ -9,6 +9,8 @@ import java.util.function.Function;
 import kestrel.pipeline.spec.ClusterSpec;
 import kestrel.pipeline.spec.ProcessSpec;
 import kestrel.pipeline.spec.Role;
+import kestrel.pipeline.spec.Setting;
+import kestrel.pipeline.spec.Tuning;
 
 /**
  * Lays out a cluster that keeps a rate without any one of its zones.
@@ -24,6 +26,12 @@ public record Sizing(long rate, int coresPerHost) {
 
     /** The highest that a cluster has been seen to hold. */
     private static final long MAX_RATE = 5_000_000;
+
+    /** Above this rate, a consumer that is a moment late would read the shards' logs from disk. */
+    private static final long RATE_OF_THE_USUAL_CACHE = 1_000_000;
+
+    /** For each of the default number of shards, as in the runs of journal/where-the-time-goes.md. */
+    private static final long LARGE_CACHE_BYTES = 32 << 20;
 
     public static final int CORES_PER_PROCESS = 4;
 
@@ -57,6 +65,15 @@ public record Sizing(long rate, int coresPerHost) {
                     + Math.ceilDiv(Math.ceilDiv(members.size(), zones), perHost) + " hosts of " + coresPerHost
                     + " cores in each of the " + zones + " zones, or say with --host-cores that they are larger");
         }
+    }
+
+    /** Adds the settings that the rate needs, and keeps any that were given. More shards share the same memory. */
+    public Tuning tune(Tuning given, int shards) {
+        long cacheBytes = LARGE_CACHE_BYTES * ClusterPlan.DEFAULT_SHARDS / Math.max(shards, ClusterPlan.DEFAULT_SHARDS);
+        if (rate <= RATE_OF_THE_USUAL_CACHE || given.overrides().containsKey(Setting.CACHE_BYTES)) {
+            return given;
+        }
+        return given.with(Setting.CACHE_BYTES, Math.max(cacheBytes, given.get(Setting.CACHE_BYTES)));
     }
 
     private boolean outlivesAnyZone(List<ProcessSpec> members) {

@@ -7,8 +7,11 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import kestrel.pipeline.spec.ProcessSpec;
 import kestrel.pipeline.spec.Role;
+import kestrel.pipeline.spec.Setting;
+import kestrel.pipeline.spec.Tuning;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -48,6 +51,31 @@ class SizingTest {
         assertThatThrownBy(() -> new Sizing(2_000_000, 4).fit(plan(40, 4, 4), 4))
                 .hasMessageContaining("in each of the 3 zones");
         assertThatThrownBy(() -> new Sizing(1000, 4).fit(plan(20, 20), 1)).hasMessageContaining("three zones");
+    }
+
+    @Test
+    void twoMillionASecondGetTheLayoutThatWasMeasured() {
+        Sizing sizing = new Sizing(2_000_000, 4);
+        ClusterPlan plan = plan(11, 11, 10);
+
+        sizing.fit(plan, sizing.partitions());
+
+        assertThat(List.of(sizing.partitions(), plan.gateways, plan.matching)).containsExactly(4, 8, 6);
+        assertThat(sizing.tune(Tuning.DEFAULT, 40).overrides()).isEqualTo(Map.of(Setting.CACHE_BYTES, 32L << 20));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1000000,40,2", "2000000,4,32", "2000000,160,8", "2000000,1024,2"})
+    void theShardsCachesFollowTheRateWithinOneSum(long rate, int shards, long mebibytes) {
+        assertThat(new Sizing(rate, 4).tune(Tuning.DEFAULT, shards).get(Setting.CACHE_BYTES))
+                .isEqualTo(mebibytes << 20);
+    }
+
+    @Test
+    void aCacheSizeThatWasGivenStays() {
+        Tuning given = Tuning.DEFAULT.with(Setting.CACHE_BYTES, 4096);
+
+        assertThat(new Sizing(2_000_000, 4).tune(given, 40)).isEqualTo(given);
     }
 
     private static ClusterPlan plan(int... hostsByZone) {

@@ -80,3 +80,4 @@ Another model read the tests that the first had tightened, and the tests and che
 | The planted bug `tail-outlives-its-partitions` | The same bug in the new code. It was run, and `TailTest` catches it |
 | `CrowdTest.thousandsOfFollowers…`, for the known issue of one key's crowd | **Narrower:** it has binary clients, and counts packets in simulated time, where the deleted case timed 4,000 WebSockets. That case was run once more on `287435fb`, at a load of 130, and its bug did not show (4.6 ms, then 4.2) |
 | `FixTermsTest`, `FixTradingTest` | Changed by this reviewer. They expected a Reject for `MaxFloor`, which icebergs now take, and `FixIcebergsTest` covers. Both still require one for `MinQty` |
+| `LostShardTest.aRebuildDoesNotGoBackBehindAGapInTheFundsLog` | Not yet reviewed. It gains the case in which no member knows of the gap, which replaces that known issue's script. The funds cache is smaller, so that the archive is really read |

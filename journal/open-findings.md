@@ -2,7 +2,6 @@
 
 Open bugs are in the README's [known issues](../README.md#known-issues), and not here. Figures are from release 0.4.0 or earlier, unless a later commit is named.
 
-- **A scheduled backup failed at 2 million requests a second,** with `the shard-0 log ... was trimmed beyond position`. The site's disks were nearly full, and by reading that explains it: a process that is short of disk goes on trimming while a backup runs (`Host.isHeld`). The next try worked 54 s later. Orders were refused meanwhile ([the run](where-the-time-goes.md#ten-minutes-with-a-standby), on 0.7.0).
 - **A zone's return cost a gap of 5.8 s** at 2 million a second, where its loss cost 1.3. Three leaders handed over within 8 s of it.
 - **The live p99 is 2.3 to 3 times its usual value while one twin of each shard restarts** on the same host. [Four designs](restart-cost.md#the-live-twins-latency-missed) changed little.
 - **In `chaos snapshot-stall` on 0.6.0, one matching process stopped for 24 ms**, and settlement for [longer than before](cost-of-0.6.0.md).

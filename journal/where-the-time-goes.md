@@ -114,7 +114,7 @@ The second, at `d580ece7` with that fix, had seed 432044735 and 630 s. All 1.3 b
 | The planned switch, at the full rate | 5.8 s for the command, a gap of 2.2 s, and nothing lost | |
 
 **Thirteen seconds after the switch the new site refused orders for 50 s.** Its machines had 24 GB of disk for logs and archive together. A standby takes a backup as it starts, and an archive keeps all that follows the last one, so they filled.
-The backup that would have freed them failed once, since a shard's log had been trimmed meanwhile. The second worked, and every waiting request was then answered.
+The backup that would have freed them failed once, since a shard's log had been trimmed meanwhile. The second worked, and every waiting request was then answered. [Two bugs](bugs/full-disk-broke-the-backup-that-would-free-it.md) made that longer.
 
 ## 20 million accounts and 2,000 pairs
 

@@ -1,6 +1,6 @@
 # A rebuild goes back behind a gap in the funds log
 
-**Partly fixed. Found by** a model tester, on real processes.
+**Found by** a model tester, on real processes.
 
 **How it showed.** An old file of the archived funds log is damaged, and a new backup is taken, from which the log is whole. Both twins of a shard are lost soon after that backup.
 `shard rebuild` passed over it for an older checkpoint, replayed up to the damage and stalled, on every run and also with `--from`. The shard stayed down. Nothing was lost or answered wrongly.
@@ -14,5 +14,6 @@ or it lies past the end of the shard's record of orders.
 
 **Cost.** The later snapshot may leave a gap in the record of orders, and clients that were behind may lose their cursors.
 
-**Left.** A member knows of a gap once it has scrubbed the place, or a read has failed. If none has, the first run still stalls, which makes the gap known, and the second succeeds. The tester's script went that way after the fix.
-The replay would have to choose again when a gap turns up, and that was not tried. `verify/known-issues/cases/slow/rebuild-goes-back-behind-a-gap-in-the-funds-log.py` now asks that the first run succeed.
+**The rest, fixed in 0.7.0.** A member knows of a gap once it has scrubbed the place, or a read has failed. If none had, the first run still stalled, which made the gap known, and only a second succeeded.
+The command now watches for such a gap while it replays, and chooses again for the lanes that it cuts off. Each round rules out a snapshot, so it ends. The test has both cases.
+Reading the whole stretch before choosing was the other option, but it would make every rebuild read its log twice.

@@ -76,6 +76,7 @@ public final class Host {
     private long snapshotStallNanos;
     private long untakenStallNanos;
     private boolean shortOfDisk;
+    private boolean refusesForDisk;
     private long roomForRefusals = DiskUse.AMPLE;
     private boolean stalled;
 
@@ -152,9 +153,15 @@ public final class Host {
         return sources.values();
     }
 
-    /** While true, services snapshot often and keep nothing that is not pinned. */
-    public void setShortOfDisk(boolean value) {
-        shortOfDisk = value;
+    /**
+     * While either is true, services snapshot often and keep nothing for clients that may resume.
+     *
+     * @param here whether this process's own budget or device is nearly used up
+     * @param anywhere whether orders are refused for any process's disk
+     */
+    public void setShortOfDisk(boolean here, boolean anywhere) {
+        shortOfDisk = here;
+        refusesForDisk = anywhere;
     }
 
     /**
@@ -293,13 +300,16 @@ public final class Host {
         return source == null || source.store().isInDoubt() ? null : source;
     }
 
-    /** Whether a backup is running, for which nothing is trimmed. */
+    /**
+     * Whether a backup is running, for which nothing is trimmed. Trading comes first, so a process that needs the room itself trims
+     * anyway. Another's full disk is no reason: trimming here would not help it, and the backup may be what lets its archive shrink.
+     */
     boolean isHeld() {
         return !holders.isEmpty() && !shortOfDisk;
     }
 
     public boolean isShortOfDisk() {
-        return shortOfDisk;
+        return shortOfDisk || refusesForDisk;
     }
 
     Worker loader() {

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import kestrel.log.Cursor;
+import kestrel.pipeline.mesh.Link;
+import kestrel.pipeline.mesh.MessageType;
 import kestrel.pipeline.spec.Setting;
 import kestrel.pipeline.stream.StreamSpec;
 import kestrel.pipeline.stream.Upstream;
@@ -66,6 +68,27 @@ class RetentionTest {
                         .isFalse();
             }
         }
+        assertThat(stampLog.status().start()).isPositive();
+    }
+
+    @Test
+    void aBackupsHoldGivesWayOnlyToAFullDiskOfItsOwnProcess() {
+        StampLog stampLog = rig.stampLog("a", StampLog.GRACED);
+        Upstream stream = follow(StampLog.GRACED);
+        Link backup = rig.stampLog("b", StampLog.GRACED).link("a");
+        rig.await(backup::isOpen);
+        backup.begin(MessageType.HOLD);
+        backup.send();
+        stampLog.record(rangeClosed(1, 250));
+        rig.runMillis(200);
+        stream.pin(StampLog.CONSUMER, stampLog.visible());
+
+        stampLog.setShortOfDisk(false, true);
+        rig.runMillis(2000);
+        assertThat(stampLog.status().start()).isZero();
+
+        stampLog.setShortOfDisk(true, true);
+        rig.runMillis(2000);
         assertThat(stampLog.status().start()).isPositive();
     }
 

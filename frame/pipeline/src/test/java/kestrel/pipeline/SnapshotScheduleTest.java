@@ -71,9 +71,9 @@ class SnapshotScheduleTest {
 
         assertThat(schedule.takeTurn(29_000_000_000L, far)).isFalse();
         assertThat(schedule.takeTurn(30_000_000_000L, far)).isTrue();
-        host.setShortOfDisk(true);
+        host.setShortOfDisk(false, true);
         assertThat(schedule.takeTurn(1_000_000_000, far)).isTrue();
-        host.setShortOfDisk(false);
+        host.setShortOfDisk(false, false);
         schedule.setCatchingUp(false);
         assertThat(schedule.takeTurn(1_000_000_000, far)).isTrue();
     }

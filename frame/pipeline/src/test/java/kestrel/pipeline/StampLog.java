@@ -129,6 +129,10 @@ public final class StampLog implements Agent, Source, StoreOwner<StampLog.Statel
         return host.assessDisk(disk).isShort();
     }
 
+    void setShortOfDisk(boolean here, boolean anywhere) {
+        host.setShortOfDisk(here, anywhere);
+    }
+
     public boolean isAwaited() {
         return host.isAwaited(this);
     }

@@ -247,7 +247,7 @@ final class Services implements Agent {
                         twins.lacksOnlyArchive(),
                         condition.degradation());
         refusedForDisk = replica != null ? replica.isAnyDiskShort(now) : leaders.isShortOfDisk();
-        host.setShortOfDisk(diskShort || low || refusedForDisk);
+        host.setShortOfDisk(diskShort || low, refusedForDisk);
         MemoryUse used =
                 new MemoryUse(MemoryUse.heapBytes(host.platform(), tuning), twins == null ? List.of() : twins.sizes());
         if (!now.equals(health) || !used.equals(memory)) {

@@ -28,7 +28,6 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ArchiveMaintenance {
     private static final Duration LONGEST_PAUSE = Duration.ofSeconds(30);
-    private static final Duration FIRST_PAUSE = Duration.ofSeconds(1);
     private static final Duration STEP_TIMEOUT = Duration.ofSeconds(60);
 
     private final ClusterFolder folder;
@@ -59,12 +58,15 @@ public final class ArchiveMaintenance {
         Thread.ofPlatform().name("caretaker").daemon().start(() -> {
             attempt(this::inherit);
             // These first looks together take no longer than a later pause.
-            for (Duration wait = FIRST_PAUSE; wait.multipliedBy(2).compareTo(pause) < 0; wait = wait.multipliedBy(2)) {
+            for (Duration wait = ErrandPauses.SHORTEST;
+                    wait.multipliedBy(2).compareTo(pause) < 0;
+                    wait = wait.multipliedBy(2)) {
                 sleepAtLeast(wait);
                 attempt(this::backUpNewStandby);
             }
+            ErrandPauses pauses = new ErrandPauses(pause);
             while (true) {
-                sleepAtLeast(pause);
+                sleepAtLeast(pauses.after(problem.isEmpty()));
                 attempt(() -> {
                     inherit();
                     backUpIfDue();

@@ -187,11 +187,10 @@ final class OldSnapshots {
 
     /** A member gives entries only after a cursor whose chain is its own, so this also refuses a snapshot of another history. */
     private boolean isFollowed(int lane, SnapshotHeader header) {
-        return survey.holders().keySet().stream().filter(ServiceNames::isFunds).allMatch(service -> {
+        return fundsLogs(survey).allMatch(service -> {
             List<ClusterSurvey.Copy> members = survey.copies(service);
             return members.stream().anyMatch(member -> {
-                Cursor from = wiring.inputCursor(
-                        lane, header, wiring.spec().process(member.process()).partition());
+                Cursor from = inputFrom(wiring, member, lane, header);
                 Encoder question = new Encoder().text(service).varint(Long.MAX_VALUE);
                 from.write(question);
                 return LaneCursors.isHandedOver(from)
@@ -205,6 +204,26 @@ final class OldSnapshots {
                                         .orElse(false));
             });
         });
+    }
+
+    /** Whether every member of some log now reports a gap that a replay from this snapshot would have to cross. */
+    static boolean isCutOff(ClusterSurvey survey, int lane, SnapshotHeader header) {
+        return fundsLogs(survey)
+                .map(survey::copies)
+                .filter(members -> !members.isEmpty())
+                .anyMatch(members -> members.stream().allMatch(member -> {
+                    Cursor from = inputFrom(survey.wiring(), member, lane, header);
+                    return !LaneCursors.isHandedOver(from) && hasGapAfter(member.status(), from);
+                }));
+    }
+
+    private static Stream<String> fundsLogs(ClusterSurvey survey) {
+        return survey.holders().keySet().stream().filter(ServiceNames::isFunds);
+    }
+
+    private static Cursor inputFrom(Wiring wiring, ClusterSurvey.Copy member, int lane, SnapshotHeader header) {
+        return wiring.inputCursor(
+                lane, header, wiring.spec().process(member.process()).partition());
     }
 
     /** A replay would stop there. A member knows of a gap once it has scrubbed the place, or a read has failed. */

@@ -43,27 +43,32 @@ public final class ShardRebuild {
      */
     public static List<String> run(Site site, List<String> names, @Nullable Path backup) {
         ShardRebuild rebuild = new ShardRebuild(site);
-        List<Integer> lanes = rebuild.awaitLost(names);
+        List<Integer> lanes = rebuild.awaitLost(rebuild.lanesNamed(names));
+        List<String> services = lanes.stream().map(rebuild.wiring::service).toList();
+        while (!lanes.isEmpty() && !rebuild.attempt(lanes, backup)) {
+            Progress.say("the replay has found a gap in the archived funds log, and starts again after it");
+            // A twin takes another snapshot only once it has no way left to catch up.
+            rebuild.serveArchiveTo(List.of());
+            lanes = rebuild.awaitLost(lanes);
+        }
+        return services;
+    }
+
+    /** Returns false if a gap has come to light that rules out a snapshot which it chose. The next attempt then passes over that. */
+    private boolean attempt(List<Integer> lanes, @Nullable Path backup) {
         Path scratch = RemoteCluster.newScratchFolder();
         try {
-            if (!lanes.isEmpty()) {
-                rebuild.seed(
-                        lanes,
-                        backup,
-                        new Folder(
-                                FolderDisk.unsynced(scratch),
-                                "",
-                                site.folder.file().id()));
-                rebuild.replay(lanes);
-            }
+            return replay(seed(
+                    lanes,
+                    backup,
+                    new Folder(
+                            FolderDisk.unsynced(scratch), "", site.folder.file().id())));
         } finally {
             ClusterFolder.deleteTree(scratch);
         }
-        return lanes.stream().map(rebuild.wiring::service).toList();
     }
 
-    /** Waits until each lane either trades, or has only twins that say that they cannot catch up. */
-    private List<Integer> awaitLost(List<String> names) {
+    private List<Integer> lanesNamed(List<String> names) {
         List<Integer> asked = names.isEmpty()
                 ? IntStream.rangeClosed(0, wiring.shards()).boxed().toList()
                 : names.stream()
@@ -74,6 +79,11 @@ public final class ShardRebuild {
             throw new CommandException(
                     "settlement cannot be rebuilt, since its inputs are not archived; restore the venue");
         }
+        return asked;
+    }
+
+    /** Waits until each lane either trades, or has only twins that say that they cannot catch up. */
+    private List<Integer> awaitLost(List<Integer> asked) {
         List<Integer> lost = new ArrayList<>();
         site.await("the twins to say whether they can catch up", () -> {
             ClusterSurvey survey = site.survey();
@@ -91,7 +101,8 @@ public final class ShardRebuild {
         return lost;
     }
 
-    private void seed(List<Integer> lanes, @Nullable Path backup, Folder scratch) {
+    /** Returns the snapshot that it chose for each lane. */
+    private Map<Integer, SnapshotHeader> seed(List<Integer> lanes, @Nullable Path backup, Folder scratch) {
         // Each funds log then has an entry after any snapshot, by which that is known to fit.
         long stamp = Backup.furthest(
                                 site.survey(),
@@ -105,8 +116,10 @@ public final class ShardRebuild {
         });
         OldSnapshots old = new OldSnapshots(site, site.survey(), backup);
         Map<Integer, Snapshots> seeds = new TreeMap<>();
+        Map<Integer, SnapshotHeader> chosen = new TreeMap<>();
         for (int lane : lanes) {
             OldSnapshots.Found found = old.choose(lane);
+            chosen.put(lane, found.header());
             Folder from = found.folder();
             Progress.say("rebuilding " + wiring.service(lane) + " from "
                     + (from == null ? "the venue's start" : found.path()));
@@ -127,26 +140,27 @@ public final class ShardRebuild {
                     }))));
             return lacking.stream().findFirst();
         });
+        return chosen;
     }
 
-    /** Goes on for as long as some twin moves. */
-    private void replay(List<Integer> lanes) {
-        Encoder wanted = new Encoder().list(lanes, (lane, out) -> out.varint(lane));
+    /** Goes on for as long as some twin moves. Returns false if a gap cuts one off. */
+    private boolean replay(Map<Integer, SnapshotHeader> chosen) {
+        List<Integer> lanes = List.copyOf(chosen.keySet());
         Progress progress = new Progress("replaying the archive", 0);
         ProgressTimeout patience = new ProgressTimeout(site.timeout());
         while (true) {
             // Each time, since a member may have restarted.
-            site.remote.inspect(inspector -> {
-                inspector.spec().processes().stream()
-                        .filter(process -> process.role() == Role.FUNDS)
-                        .forEach(member -> inspector.tell(member.name(), MessageType.SERVE_ARCHIVE, wanted));
-                return true;
-            });
+            serveArchiveTo(lanes);
             ClusterSurvey survey = site.survey();
             List<Integer> behind =
                     lanes.stream().filter(lane -> !trades(survey, lane)).toList();
             if (behind.isEmpty()) {
-                return;
+                return true;
+            }
+            if (chosen.entrySet().stream()
+                    .anyMatch(seed -> behind.contains(seed.getKey())
+                            && OldSnapshots.isCutOff(survey, seed.getKey(), seed.getValue()))) {
+                return false;
             }
             List<Long> reached = behind.stream()
                     .flatMap(lane -> twins(survey, lane).stream())
@@ -160,6 +174,16 @@ public final class ShardRebuild {
                         + " their snapshots, move its log out of their data folders. Then run this again");
             }
         }
+    }
+
+    private void serveArchiveTo(List<Integer> lanes) {
+        Encoder wanted = new Encoder().list(lanes, (lane, out) -> out.varint(lane));
+        site.remote.inspect(inspector -> {
+            inspector.spec().processes().stream()
+                    .filter(process -> process.role() == Role.FUNDS)
+                    .forEach(member -> inspector.tell(member.name(), MessageType.SERVE_ARCHIVE, wanted));
+            return true;
+        });
     }
 
     /** A later snapshot, as from a rebuild that was interrupted, counts only with a log that reaches as far back. */

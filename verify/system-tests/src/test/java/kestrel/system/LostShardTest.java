@@ -19,6 +19,8 @@ import kestrel.runtime.FolderDisk;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(600)
 class LostShardTest {
@@ -163,15 +165,17 @@ class LostShardTest {
         }
     }
 
-    @Test
-    void aRebuildDoesNotGoBackBehindAGapInTheFundsLog(@TempDir Path dir) throws IOException {
+    @ParameterizedTest(name = "which the members know of: {0}")
+    @ValueSource(booleans = {true, false})
+    void aRebuildDoesNotGoBackBehindAGapInTheFundsLog(boolean isKnown, @TempDir Path dir) throws IOException {
         try (TestCluster cluster = new TestCluster(
                 dir,
                 "--set=segment_bytes=4096",
                 "--set=funds_segment_bytes=4096",
                 "--set=resume_grace_ms=0",
                 "--set=snapshot_interval_ms=300",
-                "--set=scrub_interval_ms=1000",
+                "--set=funds_cache_bytes=4096",
+                "--set=scrub_interval_ms=" + (isKnown ? 1000 : 3_600_000),
                 "--set=backup_interval_ms=0")) {
             cluster.upAndFund();
             awaitCheckpoints(cluster);
@@ -184,8 +188,11 @@ class LostShardTest {
                     .toList()
                     .getLast();
             Files.writeString(archive.resolve(funds.numbered(file, ".segment")), "bad");
-            TestCluster.await(() -> MEMBERS.stream()
-                    .noneMatch(member -> cluster.logOf(member, "funds-0").lost().isEmpty()));
+            if (isKnown) {
+                TestCluster.await(() -> MEMBERS.stream()
+                        .noneMatch(member ->
+                                cluster.logOf(member, "funds-0").lost().isEmpty()));
+            }
             cluster.succeed("backup");
             String orders = cluster.succeed("orders");
             loseTwins(cluster);

@@ -25,6 +25,8 @@ final class Attachment {
         UNCONFIRMED
     }
 
+    private static final long UNRANKED = -1;
+
     final Window window;
 
     private final int partition;
@@ -44,6 +46,11 @@ final class Attachment {
     private @Nullable Fence fence;
     private boolean mayTakeOver = true;
     private @Nullable SessionStoreCondition condition;
+    /** While it is held it only asks for a rank. See {@link ClientOptions#awaitsFirm}. */
+    private boolean isHeld;
+    /** Zero if the partition's leader gives none. */
+    private long rank = UNRANKED;
+
     private boolean progressed;
     private long progressNanos;
 
@@ -100,7 +107,29 @@ final class Attachment {
     }
 
     boolean isWaiting() {
-        return attachDue || attaching || window.open() > 0;
+        return !isRankedAndHeld() && (attachDue || attaching || window.open() > 0);
+    }
+
+    void hold() {
+        isHeld = true;
+    }
+
+    boolean isRankedAndHeld() {
+        return isHeld && rank != UNRANKED;
+    }
+
+    long rank() {
+        return rank;
+    }
+
+    /** Attaches with its rank. One whose partition was away has none, and takes that of the others, unless that is zero too. */
+    void release(long othersRank) {
+        isHeld = false;
+        attachDue = true;
+        if (othersRank != 0) {
+            epoch = rank > 0 ? rank : othersRank;
+            neverTakeOver();
+        }
     }
 
     int shortSession() {
@@ -162,7 +191,10 @@ final class Attachment {
 
     /** Throws {@link ClientException} if the session cannot go on. */
     void onAttached(Reply.Attached reply) {
-        if (reply.epoch() != epoch) {
+        if (isHeld && rank == UNRANKED) {
+            rank = reply.rank();
+        }
+        if (isHeld || reply.epoch() != epoch) {
             return;
         }
         progressed = true;
@@ -197,6 +229,10 @@ final class Attachment {
 
     /** Sends what is due, and returns whether that included an attach. While {@code gathering}, new requests are not due. */
     boolean flush(long nowNanos, boolean gathering, Dialer gateway, Timers timers, Encoder out) {
+        if (isHeld) {
+            askForRank(nowNanos, gateway, out);
+            return false;
+        }
         if (progressed || !(attaching || nextToSend > window.answeredUpTo() + 1)) {
             progressed = false;
             progressNanos = nowNanos;
@@ -225,6 +261,16 @@ final class Attachment {
             sendRequests(gateway, out);
         }
         return attach;
+    }
+
+    private void askForRank(long nowNanos, Dialer gateway, Encoder out) {
+        if (rank == UNRANKED && (attachDue || nowNanos - progressNanos > STALL_NANOS)) {
+            attachDue = false;
+            attaching = true;
+            progressNanos = nowNanos;
+            Call.Attach.askingForRank(session).write(Frames.startFunds(partition, out));
+            gateway.send(out);
+        }
     }
 
     /** Later requests wait behind a fence that is about to be lifted. */

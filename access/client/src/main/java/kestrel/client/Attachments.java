@@ -3,6 +3,7 @@ package kestrel.client;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.function.Predicate;
 import kestrel.platform.Platform;
 import kestrel.protocol.Listing;
 import kestrel.protocol.MalformedException;
@@ -22,7 +23,11 @@ final class Attachments {
     /** With no earlier run whose requests must be answered first, it need not wait for a partition that is away. */
     private final boolean isNewSession;
 
+    /** Whether they wait for the firm. See {@link ClientOptions#awaitsFirm}. */
+    private boolean areHeld;
+
     Attachments(Platform platform, ClientOptions options) {
+        areHeld = options.awaitsFirm;
         this.platform = platform;
         window = options.window;
         inOrder = options.inOrder;
@@ -35,6 +40,9 @@ final class Attachments {
         Attachment made = new Attachment(partition, session, window, inOrder, rank.orElseGet(platform::wallMicros));
         if (rank.isPresent()) {
             made.neverTakeOver();
+        }
+        if (areHeld) {
+            made.hold();
         }
         return made;
     }
@@ -60,9 +68,35 @@ final class Attachments {
 
     /** Whether the client can be ready. */
     boolean areStarted(PartitionOutages outages, Listing listing) {
+        return holdsForNeeded(Attachment::isStarted, outages, listing);
+    }
+
+    /** Whether they wait only for the firm. Where a leader gives no ranks they stop waiting, and attach as any client does. */
+    boolean areRanked(PartitionOutages outages, Listing listing) {
+        if (areHeld && all.stream().anyMatch(each -> each.rank() == 0)) {
+            release(0);
+        }
+        return areHeld && holdsForNeeded(Attachment::isRankedAndHeld, outages, listing);
+    }
+
+    /** Returns false if they were not held. */
+    boolean release() {
+        boolean wereHeld = areHeld;
+        if (wereHeld) {
+            release(all.stream().mapToLong(Attachment::rank).max().orElseThrow());
+        }
+        return wereHeld;
+    }
+
+    private void release(long highestRank) {
+        areHeld = false;
+        all.forEach(each -> each.release(highestRank));
+    }
+
+    private boolean holdsForNeeded(Predicate<Attachment> test, PartitionOutages outages, Listing listing) {
         for (int partition = 0; partition < all.size(); partition++) {
             Attachment each = all.get(partition);
-            if (!each.isStarted() && !(outages.isAway(each) && canDoWithout(partition, listing))) {
+            if (!test.test(each) && !(outages.isAway(each) && canDoWithout(partition, listing))) {
                 return false;
             }
         }

@@ -327,7 +327,7 @@ public final class Client extends ClientCalls implements Agent {
      * reports told so far.
      */
     public Proxy actFor(LongConsumer ask) {
-        proxy = new Proxy(this, platform, attachments, timers, ask);
+        proxy = new Proxy(this, platform, partitions, timers, ask);
         return proxy;
     }
 
@@ -430,6 +430,10 @@ public final class Client extends ClientCalls implements Agent {
         }
         due = Math.min(due, gateway.step(nowNanos, waiting));
         return workDue ? nowNanos : holding ? Math.min(due, gathering.dueNanos()) : due;
+    }
+
+    boolean isRanked() {
+        return markets != null && partitions.areRanked(outages, markets.listing());
     }
 
     /** Whether requests wait for others, and so need a step exactly when it is due. */

@@ -29,6 +29,7 @@ public final class ClientOptions {
     OptionalLong rank = OptionalLong.empty();
     int window = 1 << 16;
     boolean inOrder;
+    boolean awaitsFirm;
     boolean shared;
     boolean promptAnswers;
     boolean pacesTimers;
@@ -167,6 +168,15 @@ public final class ClientOptions {
      */
     public ClientOptions rank(long micros) {
         rank = OptionalLong.of(micros);
+        return this;
+    }
+
+    /**
+     * For the venue's own APIs: the client first gets a rank from funds, and takes its session only after {@link Proxy#onPresent}. So
+     * a logon that the firm has given up displaces nobody, and nor does one that is held up until the firm has logged on again.
+     */
+    public ClientOptions awaitsFirm() {
+        awaitsFirm = true;
         return this;
     }
 

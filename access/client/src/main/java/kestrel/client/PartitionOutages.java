@@ -58,7 +58,8 @@ final class PartitionOutages {
         for (int i = 0; i < partitions.size(); i++) {
             Partition partition = partitions.get(i);
             Attachment attachment = attachments.get(i);
-            boolean awaited = !attachment.isStarted() || attachment.window.hasUnanswered();
+            boolean awaited =
+                    !attachment.isRankedAndHeld() && (!attachment.isStarted() || attachment.window.hasUnanswered());
             if (partition.heard || !awaited) {
                 // The wait starts at the first step in which there is something to wait for.
                 partition.heard = !awaited;

@@ -16,18 +16,20 @@ import org.jspecify.annotations.Nullable;
 public final class Proxy {
     private final Client client;
     private final Platform platform;
+    private final Attachments partitions;
     private final List<Attachment> attachments;
     private final Timers timers;
     private final LongConsumer ask;
-    private final CompletableFuture<Void> whenAttached = new CompletableFuture<>();
+    private final CompletableFuture<Void> whenFirmMaySend = new CompletableFuture<>();
     private long question;
     private long asked;
     private long answered;
 
-    Proxy(Client client, Platform platform, List<Attachment> attachments, Timers timers, LongConsumer ask) {
+    Proxy(Client client, Platform platform, Attachments partitions, Timers timers, LongConsumer ask) {
         this.client = client;
         this.platform = platform;
-        this.attachments = attachments;
+        this.partitions = partitions;
+        attachments = partitions.all;
         this.timers = timers;
         this.ask = ask;
         timers.renewUntil(Long.MIN_VALUE);
@@ -35,11 +37,19 @@ public final class Proxy {
     }
 
     /**
-     * Completes once the session is this client's in every partition. From then on, a client that takes it over keeps it. The
-     * firm must not be able to send requests sooner, or a connection that it has since replaced could still win the session.
+     * Completes once this client has the session in every partition, or its ranks there. From then on, a later client that takes the
+     * session over keeps it. The firm must not be able to send requests sooner, or a connection that it has since replaced could still
+     * win the session.
      */
-    public CompletableFuture<Void> whenAttached() {
-        return whenAttached.copy();
+    public CompletableFuture<Void> whenFirmMaySend() {
+        return whenFirmMaySend.copy();
+    }
+
+    /** The firm has shown that it still uses this connection. That counts only after {@link #whenFirmMaySend}. */
+    public void onPresent() {
+        if (whenFirmMaySend.isDone() && partitions.release()) {
+            client.wake();
+        }
     }
 
     /** The shortest timeout among the timers that the client renews, or {@code Long.MAX_VALUE}. */
@@ -75,7 +85,7 @@ public final class Proxy {
 
     /** The question that a new fence waits for. One that was there before the firm could send needs none. */
     long onFenced() {
-        return whenAttached.isDone() ? ++question : 0;
+        return whenFirmMaySend.isDone() ? ++question : 0;
     }
 
     /** What was heard of the firm may have lain in a socket since before its timer fired. Only an answer shows that it lives. */
@@ -97,10 +107,11 @@ public final class Proxy {
     }
 
     void step() {
-        if (!whenAttached.isDone()
+        if (!whenFirmMaySend.isDone()
                 && (client.isReady()
+                        || client.isRanked()
                         || (!attachments.isEmpty() && attachments.stream().allMatch(Attachment::isStarted)))) {
-            whenAttached.complete(null);
+            whenFirmMaySend.complete(null);
         }
         for (int i = 0; i < attachments.size(); i++) {
             Fence fence = attachments.get(i).fence();

@@ -18,6 +18,7 @@ import kestrel.protocol.funds.AccountCall;
 /**
  * What a client asked for as it logged on. A session is named by its key and its two CompIDs.
  *
+ * @param sentMicros its SendingTime, by the client's clock
  * @param nextExpected the client's NextExpectedMsgSeqNum, or zero
  * @param cancelGrace zero unless orders are to be cancelled on disconnect
  */
@@ -26,6 +27,7 @@ record Logon(
         String firm,
         String venue,
         long seq,
+        long sentMicros,
         boolean reset,
         long nextExpected,
         int heartbeatSeconds,
@@ -75,6 +77,7 @@ record Logon(
                 firm,
                 venue,
                 message.number(FIX44Tags.MsgSeqNum, 1, reset ? 1 : MAX_SEQ),
+                message.micros(FIX44Tags.SendingTime),
                 reset,
                 message.has(FIX44Tags.NextExpectedMsgSeqNum)
                         ? message.number(FIX44Tags.NextExpectedMsgSeqNum, 1, MAX_SEQ)
@@ -82,7 +85,7 @@ record Logon(
                 (int) message.number(FIX44Tags.HeartBtInt, 1, MAX_HEARTBEAT_SECONDS),
                 accounts(message, login.key()),
                 Duration.ofMillis(graceMillis));
-        if (Math.abs(nowMicros - message.micros(FIX44Tags.SendingTime)) > MAX_SKEW_MICROS) {
+        if (Math.abs(nowMicros - logon.sentMicros) > MAX_SKEW_MICROS) {
             throw new InvalidField(FIX44Tags.SendingTime, InvalidField.Fault.TIME);
         }
         if (graceMillis != 0 && logon.isDropCopy()) {

@@ -63,6 +63,9 @@ final class MessageStore {
 
     private boolean idle;
 
+    /** The SendingTime of the Logon with which the sequences last started, or zero if that is not known. */
+    private long resetSentMicros;
+
     private long history = History.FIRST;
     private TableState tableState = TableState.EXACT;
     private int loadedVersion = FORMAT_VERSION;
@@ -121,7 +124,7 @@ final class MessageStore {
     }
 
     /** The same for one that starts them again. What belongs to another history is dropped. */
-    void resetIn(long current, Supplier<PlainMessage> reply) {
+    void resetIn(long current, Logon logon, Supplier<PlainMessage> reply) {
         if (history != current) {
             history = current;
             cursor.clear();
@@ -134,7 +137,12 @@ final class MessageStore {
             delivery.onSent(nextSeq - 1);
         }
         upgrade();
-        reset(reply);
+        reset(logon, reply);
+    }
+
+    /** Whether it is a reset that the client sent before the last one, and so has given up. Any other Logon is judged by its number. */
+    boolean isOutdated(Logon logon) {
+        return logon.reset() && logon.sentMicros() < resetSentMicros;
     }
 
     long history() {
@@ -202,7 +210,8 @@ final class MessageStore {
      * Starts both sequences again, with the reply to the Logon. Orders and the cursor stay. What was not sent follows under new
      * numbers, and so does what may not have been, marked as PossResend.
      */
-    void reset(Supplier<PlainMessage> reply) {
+    void reset(Logon logon, Supplier<PlainMessage> reply) {
+        resetSentMicros = logon.sentMicros();
         List<StoredMessages.Copy> owed = messages.copy(seq -> delivery.of(seq) != Delivery.Sent.YES).stream()
                 .flatMap(message -> Stream.ofNullable(message.afterReset()))
                 .map(message -> delivery.of(message.seq()) == Delivery.Sent.NEVER ? message : message.asPossResend())
@@ -419,6 +428,9 @@ final class MessageStore {
         Encoder out = sessionStore.begin(kind).u8(FORMAT_VERSION).varint(nextSeq);
         accounts.write(out);
         incoming.writeOrigins(out.varint(history));
+        if (context.hasPublicIds()) {
+            out.varint(resetSentMicros);
+        }
         sessionStore.finish();
         senders.restate();
         incoming.restateAnswered();
@@ -455,6 +467,7 @@ final class MessageStore {
                 accounts = Accounts.read(in);
                 history = loadedVersion > 2 ? in.varint() : History.FIRST;
                 incoming.loadOrigins(in, loadedVersion);
+                resetSentMicros = loadedVersion > 3 && in.hasRemaining() ? in.varint() : 0;
                 senders.onRestatementLoaded();
                 cursor.onRestatementLoaded();
             }

@@ -422,7 +422,7 @@ final class Session implements SessionContext, Inbound.Listener {
         long replySeq = again ? 1 : store.nextSeq();
         Outbound outbound = new Outbound(this, connection, logon, store, replySeq);
         if (again) {
-            store.resetIn(listing.history(), () -> Inbound.reply(logon, store));
+            store.resetIn(listing.history(), logon, () -> Inbound.reply(logon, store));
             store.incoming.beginAt(logon.seq());
         } else {
             store.resume(logon.seq());
@@ -534,7 +534,7 @@ final class Session implements SessionContext, Inbound.Listener {
         clock.onReset();
         store.delivery.onEnded(open.outbound.nextSeq());
         Outbound outbound = new Outbound(this, connection, logon, store, 1);
-        store.reset(() -> Inbound.reply(again, store));
+        store.reset(again, () -> Inbound.reply(again, store));
         open.confirmations.restart();
         parts = new Parts(
                 store,

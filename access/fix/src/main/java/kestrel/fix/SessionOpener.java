@@ -173,7 +173,9 @@ final class SessionOpener {
 
     /** The text of the Logout that refuses the Logon, or null. */
     private @Nullable String refusal(MessageStore store) {
-        String unfit = misfit(store);
+        String unfit = store.isOutdated(logon)
+                ? "stale: SendingTime is before that of the Logon which last started this session's sequences"
+                : misfit(store);
         long decidedSeq = store.incoming.decidedSeq();
         return unfit == null && !startsAgain(store) && logon.seq() <= decidedSeq
                 ? Inbound.tooLow(decidedSeq + 1, logon.seq())

@@ -4,7 +4,7 @@ package kestrel.fix;
 enum SessionStoreRecord {
     /** One byte, without a length. */
     PADDING,
-    /** Format version, next MsgSeqNum out, accounts, history, origins. The state is empty here, and the records that follow state all of it again. */
+    /** Format version, next MsgSeqNum out, accounts, history, origins, and perhaps the last reset's SendingTime. The state is empty here, and the records that follow state all of it again. */
     RESTATEMENT,
     /** Next MsgSeqNum out, the number in up to which all is decided, how the session ended, the state of its table, and where the cursor has moved. */
     PROGRESS,

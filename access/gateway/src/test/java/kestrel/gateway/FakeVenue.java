@@ -91,6 +91,8 @@ final class FakeVenue {
 
     final List<AccountCall.Timer> timerCalls = new ArrayList<>();
     boolean timersSilent;
+    boolean givesRanks = true;
+    private long lastRank;
     int unreadNotes;
 
     private final Map<SessionId, Session> sessions = new HashMap<>();
@@ -246,6 +248,10 @@ final class FakeVenue {
 
     private Reply attach(Object origin, int partition, Call.Attach attach) {
         SessionId id = new SessionId(partition, attach.session());
+        if (attach.asksForRank() && givesRanks) {
+            lastRank = 1000 + Math.max(lastRank, sessions.getOrDefault(id, new Session()).epoch);
+            return new Reply.Attached(id.id, 0, Reply.Attached.Status.STALE_EPOCH, 0, 0, lastRank);
+        }
         if (attach.resuming() && !sessions.containsKey(id)) {
             return new Reply.Attached(id.id, attach.epoch(), Reply.Attached.Status.UNKNOWN_SESSION, 0, 0);
         }

@@ -178,9 +178,9 @@ class ProxyTest {
         Proxy proxy = user.client.actFor(_ -> {});
         rig.run(100);
 
-        assertThat(proxy.whenAttached()).isNotDone();
+        assertThat(proxy.whenFirmMaySend()).isNotDone();
         rig.backends[0].repliesHeld = false;
-        user.get(proxy.whenAttached());
+        user.get(proxy.whenFirmMaySend());
     }
 
     @Test

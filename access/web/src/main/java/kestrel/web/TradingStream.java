@@ -45,6 +45,7 @@ final class TradingStream implements WebSocket.Stream, ReportListener, StreamCal
     private static final int OPERATIONS_PER_TURN = 96;
 
     private static final long MISTAKES_NANOS = 1_000_000_000;
+    private static final long NEVER = Long.MAX_VALUE;
 
     private final WebSocket socket;
     private final ThreadContext thread;
@@ -68,6 +69,9 @@ final class TradingStream implements WebSocket.Stream, ReportListener, StreamCal
     /** The client's own, which it goes on changing. */
     private @Nullable ReportCursor cursor;
 
+    /** When the peer first sent anything. */
+    private long presentNanos = NEVER;
+
     private boolean turnPending;
     private int largestReportsBytes;
     private int mistakes;
@@ -89,7 +93,7 @@ final class TradingStream implements WebSocket.Stream, ReportListener, StreamCal
         }));
         backlog = new Backlog(proxy::onAnswer);
         calls = new StreamCalls(socket, client, session, this);
-        var _ = proxy.whenAttached().thenRun(socket::release);
+        var _ = proxy.whenFirmMaySend().thenRun(() -> socket.attempt(this::answerUpgrade));
         var _ = client.whenReady().thenRun(() -> socket.attempt(this::onReady));
     }
 
@@ -111,7 +115,7 @@ final class TradingStream implements WebSocket.Stream, ReportListener, StreamCal
         if (session.isEmpty()) {
             WebSocket.open(exchange, quietBytes, null, socket -> new TradingStream(socket, options, session));
         } else {
-            options.takeOver(Calls.name(session)).needsOnly(followed.isEmpty() ? all : followed);
+            options.takeOver(Calls.name(session)).awaitsFirm().needsOnly(followed.isEmpty() ? all : followed);
             WebSocket.openWithheld(exchange, quietBytes, socket -> new TradingStream(socket, options, session));
         }
     }
@@ -148,6 +152,14 @@ final class TradingStream implements WebSocket.Stream, ReportListener, StreamCal
     }
 
     @Override
+    public void onPresent() {
+        if (presentNanos == NEVER) {
+            presentNanos = thread.nanos();
+            proxy.onPresent();
+        }
+    }
+
+    @Override
     public void onAnswer(long question) {
         backlog.addAnswer(question);
     }
@@ -164,6 +176,9 @@ final class TradingStream implements WebSocket.Stream, ReportListener, StreamCal
 
     @Override
     public void check() {
+        if (!session.isEmpty() && !client.isReady() && presentNanos < thread.nanos() - Limits.UPGRADE_NANOS) {
+            throw WebSocket.noSession();
+        }
         calls.refuseOldReads();
         if (backlog.isFull()) {
             awaitEndOfTurn();
@@ -263,6 +278,14 @@ final class TradingStream implements WebSocket.Stream, ReportListener, StreamCal
     /** The client may be using another gateway, which is ahead of this one or behind it. */
     private Markets markets() {
         return thread.markets().orLater(client.markets());
+    }
+
+    /** A peer that has given up on this connection does not answer the ping, and so takes the session from nobody. */
+    private void answerUpgrade() {
+        socket.release();
+        if (!session.isEmpty() && !client.isReady()) {
+            socket.ask(proxy.question());
+        }
     }
 
     private void onReady() {

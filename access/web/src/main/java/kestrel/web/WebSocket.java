@@ -52,6 +52,9 @@ final class WebSocket extends ChannelInboundHandlerAdapter implements ThreadCont
         /** Any frame has come, and the peer may now be silent for this long. */
         default void onHeard(long silenceNanos) {}
 
+        /** A frame has come that does not close the connection. */
+        default void onPresent() {}
+
         /** The peer has read all that was sent before this question. See {@link WebSocket#ask}. */
         default void onAnswer(long question) {}
 
@@ -334,7 +337,7 @@ final class WebSocket extends ChannelInboundHandlerAdapter implements ThreadCont
             close(new HttpError(401, "bad_key", "the key was changed or revoked"));
         } else if (withheld != null) {
             if (nowNanos - heardNanos > Limits.UPGRADE_NANOS) {
-                close(new HttpError(503, "not_ready", "funds has not given the session to this connection; try again"));
+                close(noSession());
             }
         } else if (closing) {
             if (nowNanos - heardNanos > Limits.CLOSE_NANOS) {
@@ -364,6 +367,9 @@ final class WebSocket extends ChannelInboundHandlerAdapter implements ThreadCont
             } else if (!closed && !closing && stream != null && message instanceof WebSocketFrame frame) {
                 heardNanos = thread.nanos();
                 stream.onHeard(allowedSilenceNanos());
+                if (!(frame instanceof CloseWebSocketFrame)) {
+                    stream.onPresent();
+                }
                 onFrame(frame, stream);
             }
         } catch (RuntimeException e) {
@@ -410,6 +416,10 @@ final class WebSocket extends ChannelInboundHandlerAdapter implements ThreadCont
         } else {
             close(brokenFrame());
         }
+    }
+
+    static HttpError noSession() {
+        return new HttpError(503, "not_ready", "funds has not given the session to this connection; try again");
     }
 
     private static HttpError brokenFrame() {

@@ -180,6 +180,9 @@ final class FundsLeader implements Leadership {
             }
             sessions.flush();
             switch (next) {
+                case Call.Attach attach
+                when attach.asksForRank() ->
+                    sessions.rank(caller, envelope.keyTag(), attach.session(), context.stampFloor());
                 case Call.Attach attach -> sessions.attach(caller, envelope, throttles.of(envelope), attach);
                 case Call.Close close -> sessions.close(caller, envelope.keyTag(), close);
                 case Call.LiftFence lift -> sessions.liftFence(caller, envelope.keyTag(), lift);

@@ -65,6 +65,33 @@ class SessionTest extends Story {
     }
 
     @Test
+    void askingForARankDisplacesNobodyAndALaterRankWins() {
+        passMillis(1000);
+        answers(buy(9, BTC_USD, 1, 1));
+        FakeClient earlier = new FakeClient(venue, 0, OPERATOR, client.session);
+        FakeClient later = new FakeClient(venue, 0, OPERATOR, client.session);
+        long earlierRank = ((Reply.Attached) earlier.ask(Call.Attach.askingForRank(client.session))).rank();
+        assertThat(answers(buy(1, BTC_USD, 1, 1))).containsExactly("locked 1");
+        group.failOver();
+        long laterRank = ((Reply.Attached) later.ask(Call.Attach.askingForRank(client.session))).rank();
+
+        assertThat(laterRank).isGreaterThan(earlierRank);
+        assertThat(status(later.ask(new Call.Attach(client.session, laterRank + 1, false))))
+                .isEqualTo(Status.ATTACHED);
+        assertThat(status(earlier.ask(new Call.Attach(client.session, earlierRank + 1, false))))
+                .isEqualTo(Status.STALE_EPOCH);
+    }
+
+    @Test
+    void aRankIsAboveAnEpochFromAClockThatWasAhead() {
+        long ahead = Long.MAX_VALUE / 2;
+        client.ask(new Call.Attach(client.session, ahead, true));
+
+        assertThat(((Reply.Attached) client.ask(Call.Attach.askingForRank(client.session))).rank())
+                .isGreaterThan(ahead);
+    }
+
+    @Test
     void aKeyHasItsOwnSessionsAndActsOnlyOnItsOwnAccounts() {
         answers(buy(1, BTC_USD, 1, 1));
         FakeClient ann = FakeClient.attached(venue, 0, ANNS_KEY, client.session);

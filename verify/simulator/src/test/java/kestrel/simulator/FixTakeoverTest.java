@@ -52,6 +52,19 @@ class FixTakeoverTest extends FixScene {
         }
     }
 
+    /** The first gateway wakes to a Logon that resets the sequences, and has not heard the hang-up. */
+    @Test
+    void aLogonThatArrivesAfterItWasGivenUpDisplacesNobody() {
+        ScriptedFirm early = firm("MOVER");
+        early.logOn(0, "|141=Y").dial(0, "|141=Y");
+        gateway(0).host.pause(Duration.ofMillis(300));
+        run(50);
+        ScriptedFirm later = early.standby().logOn(1, "|141=Y");
+
+        early.expect("35=5|58=stale*");
+        later.send(buy("a", 1, 1, 10)).expectOnly("150=0");
+    }
+
     @Test
     void aLogonTakesOverFromAnEarlierReleasesClientWhoseClockWasAhead() {
         ScriptedFirm firm = firm("UPGRADED");

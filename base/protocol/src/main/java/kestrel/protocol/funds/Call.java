@@ -94,6 +94,18 @@ public sealed interface Call
             return in.hasRemaining() && in.array()[in.offset()] == TYPE;
         }
 
+        /**
+         * Takes nothing, and is answered with a {@link Reply.Attached#rank}: an epoch above the session's and above every rank given
+         * before. Release 0.6.0 answers without one.
+         */
+        public static Attach askingForRank(long session) {
+            return new Attach(session, 0, true);
+        }
+
+        public boolean asksForRank() {
+            return epoch == 0 && resuming;
+        }
+
         public Attach(long session, long epoch, boolean resuming) {
             this(session, epoch, resuming, false);
         }

@@ -32,7 +32,13 @@ public sealed interface Reply
         int type = in.u8();
         return switch (type) {
             case Attached.TYPE ->
-                new Attached(in.i64(), in.varint(), in.code(Attached.Status.values()), in.count(), in.varint());
+                new Attached(
+                        in.i64(),
+                        in.varint(),
+                        in.code(Attached.Status.values()),
+                        in.count(),
+                        in.varint(),
+                        in.hasRemaining() ? in.varint() : 0);
             case Fenced.TYPE -> new Fenced(in.varint(), in.varint());
             case Cancelled.TYPE -> new Cancelled(in.varint(), in.varint());
             case Failed.TYPE -> new Failed(in.varint(), Reason.read(in));
@@ -91,9 +97,15 @@ public sealed interface Reply
      * @param epoch that of the message answered; a client ignores any but its latest
      * @param shortSession the session's number in shard logs ({@code Request.session})
      * @param highestNumber the highest that has an answer
+     * @param rank zero, but in the answer to {@link Call.Attach#askingForRank}
      */
-    record Attached(long session, long epoch, Status status, int shortSession, long highestNumber) implements Reply {
+    record Attached(long session, long epoch, Status status, int shortSession, long highestNumber, long rank)
+            implements Reply {
         static final int TYPE = 1;
+
+        public Attached(long session, long epoch, Status status, int shortSession, long highestNumber) {
+            this(session, epoch, status, shortSession, highestNumber, 0);
+        }
 
         public enum Status {
             ATTACHED,
@@ -110,6 +122,9 @@ public sealed interface Reply
         public void write(Encoder out) {
             out.u8(TYPE).i64(session).varint(epoch).code(status);
             out.varint(shortSession).varint(highestNumber);
+            if (rank != 0) {
+                out.varint(rank);
+            }
         }
     }
 

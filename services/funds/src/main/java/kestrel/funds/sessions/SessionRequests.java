@@ -18,6 +18,7 @@ import kestrel.protocol.Decoder;
 import kestrel.protocol.Quotes;
 import kestrel.protocol.Reason;
 import kestrel.protocol.Request;
+import kestrel.protocol.Stamp;
 import kestrel.protocol.funds.Call;
 import kestrel.protocol.funds.Envelope;
 import kestrel.protocol.funds.Reply;
@@ -28,6 +29,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Attaches, fences and evicts sessions, and lets through only the requests of each one's latest attach. */
 public final class SessionRequests {
+    /** A rank stays ahead of the session's holder, even if that attaches again so many times meanwhile. */
+    private static final long RANK_LEAD = 1000;
+
     private final Sessions sessions;
     private final Fences fences;
     private final KeyOrders keyOrders;
@@ -88,6 +92,18 @@ public final class SessionRequests {
             status = Status.STALE_EPOCH;
         }
         reply(caller, attach.session(), attach.epoch(), slot, status);
+    }
+
+    /** See {@link Call.Attach#askingForRank}. The stamps order the ranks, since they rise whoever leads and whatever its clock says. */
+    public void rank(Caller caller, long keyTag, long session, long stampFloor) {
+        int slot = sessions.find(keyTag, session);
+        long rank = Math.max(1, Stamp.micros(stampFloor));
+        if (slot != NONE) {
+            rank = Math.max(rank, Math.min(sessions.epoch(slot), Long.MAX_VALUE - RANK_LEAD) + RANK_LEAD);
+            tellOfFence(slot, caller);
+        }
+        Status status = slot == NONE ? Status.UNKNOWN_SESSION : Status.STALE_EPOCH;
+        outbox.reply(caller, new Reply.Attached(session, 0, status, 0, 0, rank));
     }
 
     public void close(Caller caller, long keyTag, Call.Close close) {
@@ -303,8 +319,14 @@ public final class SessionRequests {
 
     private void tellOfFence(int slot) {
         Attachment to = attachments.get(slot);
-        if (to != null && fences.firings(slot) != 0) {
-            outbox.reply(to.caller, new Reply.Fenced(sessions.epoch(slot), fences.firings(slot)));
+        if (to != null) {
+            tellOfFence(slot, to.caller);
+        }
+    }
+
+    private void tellOfFence(int slot, Caller to) {
+        if (fences.firings(slot) != 0) {
+            outbox.reply(to, new Reply.Fenced(sessions.epoch(slot), fences.firings(slot)));
         }
     }
 

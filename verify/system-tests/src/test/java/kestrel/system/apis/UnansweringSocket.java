@@ -21,14 +21,19 @@ final class UnansweringSocket implements AutoCloseable {
     private final InputStream in;
 
     UnansweringSocket(TestVenue venue, Credential key) throws IOException {
+        this(venue, key, "accounts=none");
+        readThrough("\"ready\"");
+    }
+
+    /** It only asks for the upgrade. */
+    UnansweringSocket(TestVenue venue, Credential key, String query) throws IOException {
         socket = new Socket(venue.httpAddress(0).host(), venue.httpAddress(0).port());
         in = new BufferedInputStream(socket.getInputStream());
         String upgrade =
-                "GET /v1/stream?accounts=none HTTP/1.1\r\nHost: h\r\nUpgrade: websocket\r\nConnection: upgrade\r\n"
+                "GET /v1/stream?" + query + " HTTP/1.1\r\nHost: h\r\nUpgrade: websocket\r\nConnection: upgrade\r\n"
                         + "Sec-WebSocket-Key: a\r\nSec-WebSocket-Version: 13\r\n"
                         + "Authorization: Bearer " + key.id() + ":" + key.secret() + "\r\n\r\n";
         socket.getOutputStream().write(upgrade.getBytes(ISO_8859_1));
-        readThrough("\"ready\"");
     }
 
     /** Its mask is zero, which changes nothing. */

@@ -299,6 +299,16 @@ class WebTradingTest {
     }
 
     @Test
+    void aLogonThatArrivesAfterItWasGivenUpEndsNobody() throws InterruptedException, IOException {
+        Socket live = other.stream("session=mover&accounts=none");
+        try (var abandoned = new UnansweringSocket(venue, venue.folder().trader(), "session=mover&accounts=none")) {
+            abandoned.readThrough("101 Switching Protocols");
+            live.send(op("new", order(maker, 1, "sell", "10", "1", pair, "")));
+            live.awaitReport("{'event':'accepted'}");
+        }
+    }
+
+    @Test
     void anOldConnectionThatSendsNothingIsEndedToo() throws InterruptedException {
         Socket old = web.stream("session=idle&accounts=none");
         other.stream("session=idle&accounts=none");

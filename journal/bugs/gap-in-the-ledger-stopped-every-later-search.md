@@ -18,5 +18,4 @@ The index goes on after a gap that no copy can fill, and goes back to it if that
 
 **Test.** `LedgerSearchTest.whatFollowsAGapIsFoundAndNothingInItIsDenied`.
 
-**Left.** A batch of transfers that has been retired still waits when it is sent again, also if it came after the gap. Taking the retirements after the gap for all is unsafe: one partition's
-may lie in the gap and another's after it, and the first would then pay again. The search would have to know which partition asks, and that was not tried.
+Four more reads were [fixed later](some-reads-still-stop-at-a-gap-in-the-ledger.md).

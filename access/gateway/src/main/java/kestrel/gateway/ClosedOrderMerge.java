@@ -8,7 +8,6 @@ import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import kestrel.history.Page;
-import kestrel.history.RequestSearch;
 import kestrel.history.Search;
 import kestrel.protocol.ClosedOrder;
 import kestrel.protocol.Pair;
@@ -95,7 +94,7 @@ final class ClosedOrderMerge {
                 .flatMap(page -> page.entries().stream())
                 .filter(entry -> entry.stamp() >= floor)
                 .sorted(Comparator.comparingLong(entry -> -entry.stamp()))
-                .collect(Collectors.partitioningBy(RequestSearch::isGap));
+                .collect(Collectors.partitioningBy(Page.Found::isGap));
         List<Page.Found> all = Objects.requireNonNull(areGaps.get(false));
         long gapEnd = Objects.requireNonNull(areGaps.get(true)).stream()
                 .mapToLong(Page.Found::stamp)

@@ -15,6 +15,7 @@ import kestrel.pipeline.stream.StreamSpec;
 import kestrel.pipeline.stream.Upstream;
 import kestrel.pipeline.stream.Upstreams;
 import kestrel.platform.Agent;
+import kestrel.protocol.Reason;
 import kestrel.protocol.Stamp;
 import kestrel.protocol.client.LaneEntry;
 import kestrel.protocol.client.LaneEvent;
@@ -80,10 +81,13 @@ final class LaneFollower implements Agent {
         return lane.isTrimmed() || lane.isUnreadableEverywhere();
     }
 
-    /** The trades with their marks, but for older ones that cannot be vouched for without the ledger. */
+    /** The trades with their marks. Throws {@link MarketDataException} if one may have been reversed before the lane was followed. */
     List<Print> mark(int pair, List<Print> trades) {
+        if (!knowsAllReversals() && trades.stream().anyMatch(trade -> trade.timeMicros() <= Stamp.micros(startStamp))) {
+            throw new MarketDataException(
+                    Reason.NOT_READY, "the ledger cannot say now which trades have been reversed");
+        }
         return trades.stream()
-                .filter(trade -> knowsAllReversals() || trade.timeMicros() > Stamp.micros(startStamp))
                 .map(trade -> reversed.contains(new TradeId(pair, trade.tradeSeq())) ? trade.asReversed() : trade)
                 .toList();
     }

@@ -43,7 +43,7 @@ import org.jspecify.annotations.Nullable;
 final class Publisher implements Agent {
     private static final long PATIENCE_NANOS = 5_000_000_000L;
     private static final long LINGER_NANOS = 30_000_000_000L;
-    /** After this, recent trades are given without those that the ledger would have to vouch for. */
+    /** After this, recent trades are refused if the ledger would have to vouch for any. */
     private static final long LEDGER_PATIENCE_NANOS = 1_000_000_000;
 
     /** After this, feeds start although the transfer lane is away. */
@@ -64,7 +64,11 @@ final class Publisher implements Agent {
         }
 
         void answerFrom(Mirror mirror, LaneFollower lane) {
-            answer.complete(reading.apply(mirror, lane));
+            try {
+                answer.complete(reading.apply(mirror, lane));
+            } catch (MarketDataException refusal) {
+                answer.completeExceptionally(refusal);
+            }
         }
 
         void fail(Reason reason, String why) {

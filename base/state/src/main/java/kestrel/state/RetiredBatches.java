@@ -12,8 +12,15 @@ public interface RetiredBatches {
     RetiredBatches UNREACHABLE = (_, _, answer) -> answer.accept(null);
 
     /**
-     * Answers once, on the machine's thread: with every retirement of the id up to at least this stamp, oldest first, or
-     * with null if the ledger cannot say yet.
+     * Those of one id, by any partition.
+     *
+     * @param found oldest first
+     * @param followGap whether the ledger has a gap. These are then the retirements after the last gap, and there may be earlier ones
      */
-    void find(RetireBatch.Digest id, long throughStamp, Consumer<@Nullable List<RetireBatch>> answer);
+    record Retirements(List<RetireBatch> found, boolean followGap) {
+        public static final Retirements NONE = new Retirements(List.of(), false);
+    }
+
+    /** Answers once, on the machine's thread: with the id's retirements up to at least this stamp, or with null if the ledger cannot say yet. */
+    void find(RetireBatch.Digest id, long throughStamp, Consumer<@Nullable Retirements> answer);
 }

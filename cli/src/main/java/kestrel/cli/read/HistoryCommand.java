@@ -84,6 +84,10 @@ public final class HistoryCommand implements Runnable {
             Progress.say(
                     "not all of the archive was searched, so requests under this id from outside that period may be missing");
         }
+        if (found.lacksEarlierTrades()) {
+            Progress.say(
+                    "the ledger cannot be searched before --from, so the order's earlier trades, if it had any, are missing");
+        }
         if (found.lacksResults()) {
             Progress.say("some resting or done rows are missing, since the archive lacks what they follow from");
         }

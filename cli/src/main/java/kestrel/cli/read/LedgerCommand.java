@@ -1,5 +1,7 @@
 package kestrel.cli.read;
 
+import java.util.function.Consumer;
+import kestrel.audit.History;
 import kestrel.audit.Ledger;
 import kestrel.cli.options.DirOption;
 import kestrel.cli.options.PeriodOptions;
@@ -7,6 +9,10 @@ import kestrel.cli.output.Columns;
 import kestrel.cli.output.CsvOutput;
 import kestrel.cluster.Progress;
 import kestrel.history.Search;
+import kestrel.pipeline.spec.ClusterSpec;
+import kestrel.protocol.Listing;
+import kestrel.protocol.client.Accounts;
+import kestrel.protocol.ledger.LedgerVisitor;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 
@@ -28,14 +34,27 @@ public final class LedgerCommand implements Runnable {
 
     @Override
     public void run() {
-        Search wanted = period.limit(Search.of(Search.Topic.ACCOUNT, 0, 0));
-        try (Ledger ledger = new Ledger(dir.open().spec(), wanted.toStamp());
-                CsvOutput out = CsvOutput.toStandardOutput(HEADER).withProgress(new Progress("postings", 0))) {
-            Columns columns = new Columns(ledger.listing(), out);
-            ledger.forEachRecord((stamp, kind, record) -> {
+        Search wanted = period.limit(Search.feedOf(Accounts.all()));
+        ClusterSpec spec = dir.open().spec();
+        if (wanted.fromStamp() == 0) {
+            try (Ledger ledger = new Ledger(spec, wanted.toStamp())) {
+                print(ledger.listing(), wanted, ledger::forEachRecord);
+            }
+            return;
+        }
+        // A search passes over what precedes the period, which may be years, or have a gap.
+        try (History history = new History(spec)) {
+            History.Moment now = history.wholeBefore(wanted.toStamp(), Accounts.none());
+            print(now.listing(), wanted, visitor -> now.readPostings(wanted, page -> page.forEachRecord(visitor)));
+        }
+    }
+
+    private void print(Listing listing, Search wanted, Consumer<LedgerVisitor> source) {
+        try (CsvOutput out = CsvOutput.toStandardOutput(HEADER).withProgress(new Progress("postings", 0))) {
+            Columns columns = new Columns(listing, out);
+            source.accept((stamp, kind, record) -> {
                 records++;
-                long time = record.timeStamp(stamp);
-                if (time >= wanted.fromStamp() && time < wanted.toStamp()) {
+                if (record.timeStamp(stamp) < wanted.toStamp()) {
                     record.postings((account, asset, units) -> {
                         String name = Columns.kindOf(kind, record, account, asset, units);
                         out.number(records)

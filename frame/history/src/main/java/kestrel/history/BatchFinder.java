@@ -9,6 +9,7 @@ import kestrel.pipeline.mesh.MessageType;
 import kestrel.pipeline.spec.ServiceNames;
 import kestrel.protocol.Decoder;
 import kestrel.protocol.Venue;
+import kestrel.protocol.ledger.LedgerReader;
 import kestrel.protocol.operate.RetireBatch;
 import kestrel.state.RetiredBatches;
 import org.jspecify.annotations.Nullable;
@@ -31,7 +32,7 @@ public final class BatchFinder implements RetiredBatches {
     }
 
     @Override
-    public void find(RetireBatch.Digest id, long throughStamp, Consumer<@Nullable List<RetireBatch>> answer) {
+    public void find(RetireBatch.Digest id, long throughStamp, Consumer<@Nullable Retirements> answer) {
         Venue venue = leaders.venue();
         if (venue == null) {
             answer.accept(null);
@@ -39,52 +40,84 @@ public final class BatchFinder implements RetiredBatches {
         }
         List<String> twins = venue.placement().settlement();
         new Inquiry(twins.get(Math.floorMod(failures, twins.size())), throughStamp, answer)
-                .ask(Search.of(Search.Topic.RETIRED_BATCH, id.high(), id.low()));
+                .ask(Search.retirementsOf(id), Retirements.NONE);
+    }
+
+    /** What is known once one more page of the search has been read. */
+    static Retirements extend(Retirements earlier, Page page) {
+        List<RetireBatch> found = new ArrayList<>(earlier.found());
+        boolean followGap = earlier.followGap();
+        for (Page.Found entry : page.entries()) {
+            if (entry.isGap()) {
+                // The gap may hold later retirements than these.
+                found.clear();
+                followGap = true;
+            } else {
+                new LedgerReader()
+                        .wrap(entry.read())
+                        .visit(
+                                entry.stamp(),
+                                (_, _, record) -> found.add(
+                                        (RetireBatch) record.operated().operation()));
+            }
+        }
+        return new Retirements(found, followGap);
     }
 
     private final class Inquiry {
         private final String twin;
         private final long throughStamp;
-        private final Consumer<@Nullable List<RetireBatch>> answer;
-        private final List<RetireBatch> found = new ArrayList<>();
+        private final Consumer<@Nullable Retirements> answer;
         private final int failuresBefore = failures;
 
-        Inquiry(String twin, long throughStamp, Consumer<@Nullable List<RetireBatch>> answer) {
+        Inquiry(String twin, long throughStamp, Consumer<@Nullable Retirements> answer) {
             this.twin = twin;
             this.throughStamp = throughStamp;
             this.answer = answer;
         }
 
-        void ask(Search search) {
+        void ask(Search search, Retirements earlier) {
             mesh.link(twin)
                     .call(
                             MessageType.SEARCH,
                             Historian.question(ServiceNames.SETTLEMENT, throughStamp, search),
-                            said -> take(search, said));
+                            said -> take(search, earlier, said));
         }
 
-        private void take(Search search, @Nullable Decoder said) {
+        private void take(Search search, Retirements earlier, @Nullable Decoder said) {
             Historian.Answer kind = said == null ? Historian.Answer.LATER : said.code(Historian.Answer.values());
             if (said == null || kind != Historian.Answer.FOUND) {
-                if (said != null
-                        && kind == Historian.Answer.FAILED
-                        && mesh.platform().nanos() >= noteAt) {
-                    noteAt = mesh.platform().nanos() + NOTE_GAP_NANOS;
-                    mesh.platform()
-                            .note("a transfer waits, since " + twin + " cannot search the ledger for its id: "
-                                    + said.text());
+                if (said != null && kind == Historian.Answer.FAILED) {
+                    noteFailure(said.text());
                 }
-                failures = Math.max(failures, failuresBefore + 1);
+                leaveTwin();
                 answer.accept(null);
                 return;
             }
             Page page = Page.read(said);
-            page.forEachRecord(
-                    (_, _, record) -> found.add((RetireBatch) record.operated().operation()));
-            if (page.next() == Page.END) {
-                answer.accept(found);
-            } else {
-                ask(search.from(page.next()));
+            Retirements known = extend(earlier, page);
+            if (page.next() != Page.END) {
+                ask(search.from(page.next()), known);
+                return;
+            }
+            if (known.followGap()) {
+                if (known.found().isEmpty()) {
+                    noteFailure("the ledger has a gap, which may hold that id");
+                }
+                leaveTwin();
+            }
+            answer.accept(known);
+        }
+
+        private void leaveTwin() {
+            failures = Math.max(failures, failuresBefore + 1);
+        }
+
+        private void noteFailure(String cause) {
+            if (mesh.platform().nanos() >= noteAt) {
+                noteAt = mesh.platform().nanos() + NOTE_GAP_NANOS;
+                mesh.platform()
+                        .note("a transfer waits, since " + twin + " cannot search the ledger for its id: " + cause);
             }
         }
     }

@@ -275,7 +275,9 @@ public final class Historian implements Agent {
         Page page = search.topic() == Search.Topic.LATEST
                 ? new LatestTrades(search, ledger, index, lookUp).run()
                 : new LedgerSearch(search, ledger, index, lookUp).run();
-        if (page.entries().isEmpty() || search.topic() == Search.Topic.GAP) {
+        if (page.entries().isEmpty()
+                || search.topic() == Search.Topic.GAP
+                || search.topic() == Search.Topic.RETIRED_BATCH) {
             return page;
         }
         long oldest = page.entries().stream().mapToLong(Page.Found::stamp).min().orElseThrow();

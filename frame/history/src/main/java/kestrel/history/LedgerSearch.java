@@ -73,10 +73,15 @@ final class LedgerSearch {
         }
     }
 
-    /** Only where what follows a gap shows that nothing in it is wanted. A statement's opening balances need all of it. */
+    /** Only where what follows a gap shows that nothing in it is wanted, or the page can mark it. A statement's opening balances need all of it. */
     private void passOver(LogFiles.Unreadable gap) {
         if (search.topic() == Search.Topic.TRADE) {
             findTradeAfter(gap);
+            return;
+        }
+        if (search.marksGaps()) {
+            position = ledger.after(gap);
+            found.add(new Page.Found(ledger.at(position, PROBE_BYTES).stamp(), new Encoder(0)));
             return;
         }
         if (search.fromStamp() <= 0 || search.topic() == Search.Topic.STATEMENT) {

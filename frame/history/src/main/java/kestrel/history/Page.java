@@ -41,6 +41,11 @@ public record Page(List<Found> entries, Map<Integer, Long> opening, long next, l
         public Decoder read() {
             return new Decoder().wrap(payload);
         }
+
+        /** Whether it only marks that the log lacks entries. Its stamp is then the first after those. */
+        public boolean isGap() {
+            return payload.isEmpty();
+        }
     }
 
     /** For a page of the ledger. */

@@ -16,7 +16,7 @@ import kestrel.replication.FeedbackCursors;
 
 /**
  * Finds the slices of a funds log, archive included, that hold a request for an order, or that are for one lane. It passes over what has expired or is
- * missing, and says so with an {@link #isGap empty entry}, whose stamp is the first after that.
+ * missing, and says so with an {@link Page.Found#isGap empty entry}, whose stamp is the first after that.
  */
 public final class RequestSearch {
     private final Search search;
@@ -32,10 +32,6 @@ public final class RequestSearch {
     RequestSearch(Search search, LogFiles log) {
         this.search = search;
         this.log = log;
-    }
-
-    public static boolean isGap(Page.Found entry) {
-        return entry.payload().isEmpty();
     }
 
     /** Hands over the requests for the search's order that a slice holds. Each is valid only during its call. */

@@ -4,6 +4,7 @@ import kestrel.protocol.Decoder;
 import kestrel.protocol.Encoder;
 import kestrel.protocol.Request;
 import kestrel.protocol.client.Accounts;
+import kestrel.protocol.operate.RetireBatch;
 
 /**
  * What to look for in a log.
@@ -64,6 +65,14 @@ public record Search(
         return new Search(topic, owner, id, 0, Long.MAX_VALUE, Long.MAX_VALUE, Accounts.none(), 0);
     }
 
+    /**
+     * Its pages mark each gap in the ledger with an {@link Page.Found#isGap empty entry}, and go on after it. A member of 0.6.0 cannot
+     * read such a mark, and asks from stamp zero.
+     */
+    static Search retirementsOf(RetireBatch.Digest id) {
+        return of(Topic.RETIRED_BATCH, id.high(), id.low()).between(1, Long.MAX_VALUE);
+    }
+
     public static Search gapOf(Accounts accounts) {
         return new Search(Topic.GAP, 0, 0, 0, Long.MAX_VALUE, Long.MAX_VALUE, accounts, 0);
     }
@@ -101,6 +110,11 @@ public record Search(
                         .mapToLong(slice -> Math.min(slice.last() - slice.first(), MAX_LOOKED_UP) + 1)
                         .sum()
                 > MAX_LOOKED_UP;
+    }
+
+    /** See {@link #retirementsOf}. */
+    boolean marksGaps() {
+        return topic == Topic.RETIRED_BATCH && fromStamp > 0;
     }
 
     /** For {@link Topic#CLOSED}. */

@@ -38,6 +38,7 @@ import kestrel.protocol.operate.Operated;
 import kestrel.protocol.operate.RetireBatch;
 import kestrel.protocol.operate.ReverseTrade;
 import kestrel.simworld.SimDisk;
+import kestrel.state.RetiredBatches.Retirements;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -204,6 +205,47 @@ class LedgerSearchTest {
             assertThat(index.at(starts.get(5))).isNotNull();
             requireRightAnswers();
         }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aBatchsRetirementsAreAllGivenOrElseThoseAfterTheGap(boolean isIndexedFirst) {
+        writeLedger(1);
+        Folder folder = new Folder(disk, "ledger1", 7);
+        List<Long> starts = List.copyOf(new Segments(folder).starts());
+        long lostFrom = files.at(starts.get(5), LogFiles.BULK_BYTES).stamp();
+        long lostTo = files.at(starts.get(6), LogFiles.BULK_BYTES).stamp();
+        if (isIndexedFirst) {
+            indexAll();
+        }
+        disk.delete(folder.numbered(starts.get(5), ".segment"));
+        files.open(new Segments(new Folder(disk, "trimmed", 7)), () -> new Segments(folder), files.end());
+
+        int stoppedByTheGap = 0;
+        for (long id = 1; id < 50; id++) {
+            long wanted = -id;
+            List<Long> stamps = written.stream()
+                    .filter(record -> record.tradeSeq == wanted)
+                    .map(Written::stamp)
+                    .toList();
+            Search search = Search.retirementsOf(new RetireBatch.Digest(-7, id));
+            Page page = new LedgerSearch(search, files, index, new StretchReader(indexFolder)).run();
+            Retirements known = BatchFinder.extend(Retirements.NONE, page);
+
+            assertThat(page.next()).isEqualTo(Page.END);
+            assertThat(known.followGap())
+                    .isEqualTo(!isIndexedFirst || stamps.stream().anyMatch(at -> at >= lostFrom && at < lostTo));
+            assertThat(known.found())
+                    .hasSameSizeAs(stamps.stream()
+                            .filter(at -> !known.followGap() || at >= lostTo)
+                            .toList());
+            if (known.followGap()) {
+                stoppedByTheGap++;
+                Search ofEarlierRelease = Search.of(Search.Topic.RETIRED_BATCH, -7, id);
+                assertThatThrownBy(() -> require(ofEarlierRelease)).isInstanceOf(LogFiles.Unreadable.class);
+            }
+        }
+        assertThat(stoppedByTheGap).isPositive();
     }
 
     @Test

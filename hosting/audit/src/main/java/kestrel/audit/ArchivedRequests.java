@@ -7,7 +7,6 @@ import java.util.TreeMap;
 import java.util.stream.IntStream;
 import kestrel.cluster.Progress;
 import kestrel.history.Page;
-import kestrel.history.RequestSearch;
 import kestrel.history.Search;
 import kestrel.pipeline.spec.ClusterSpec;
 
@@ -45,7 +44,7 @@ record ArchivedRequests(List<Page.Found> slices, long unknownBefore) {
             now.readFunds(partition, member, search.between(search.fromStamp(), unknownBefore), page -> {
                 progress.update("funds-" + partition + " at byte " + page.reached());
                 for (Page.Found entry : page.entries()) {
-                    if (RequestSearch.isGap(entry)) {
+                    if (entry.isGap()) {
                         lastGap[0] = entry.stamp();
                     } else {
                         theirs.computeIfAbsent(entry.stamp(), _ -> new ArrayList<>())

@@ -45,6 +45,8 @@ public final class History implements AutoCloseable {
     /** So that the feed of orders fails before its caller gives up. */
     private static final Duration FEED_PATIENCE = Duration.ofSeconds(5);
 
+    private static final Duration TRIAL_PATIENCE = Duration.ofSeconds(2);
+
     /** Market history does without funds after this, and is then as new as the ledger happens to be. */
     private static final long MARKET_STAMP_MILLIS = 200;
 
@@ -229,7 +231,19 @@ public final class History implements AutoCloseable {
             read(wiring.venue().placement().settlementIndex(), search, pages);
         }
 
-        /** The same for a reader that shows transfers. It fails at one that a promotion could still lose. */
+        /** For a part that the caller can do without. It gives up soon, and is empty if that part cannot be read whole, as at a gap. */
+        Optional<List<Page>> tryLedger(Search search) {
+            int ledger = wiring.venue().placement().settlementIndex();
+            List<Page> pages = new ArrayList<>();
+            try {
+                read(wiring.service(ledger), wiring.twins(ledger), search, TRIAL_PATIENCE, pages::add);
+                return Optional.of(pages);
+            } catch (CommandException _) {
+                return Optional.empty();
+            }
+        }
+
+        /** As {@link #readLedger}, for a reader that shows transfers. It fails at one that a promotion could still lose. */
         public void readPostings(Search search, Consumer<Page> pages) {
             readLedger(search, page -> pages.accept(confirmed(page, wiring.venue())));
         }
@@ -292,8 +306,12 @@ public final class History implements AutoCloseable {
         }
 
         private void read(String service, List<String> copies, Search search, Consumer<Page> pages) {
+            read(service, copies, search, ProgressTimeout.RECOVERY, pages);
+        }
+
+        private void read(String service, List<String> copies, Search search, Duration limit, Consumer<Page> pages) {
             for (long next = search.position(); next != Page.END; ) {
-                Page page = page(service, copies, search.from(next));
+                Page page = page(service, copies, search.from(next), limit);
                 pages.accept(page);
                 next = page.next();
             }

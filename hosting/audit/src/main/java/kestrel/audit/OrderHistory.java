@@ -98,6 +98,7 @@ public final class OrderHistory {
     private boolean hasRows;
 
     private boolean lacksResults;
+    private boolean lacksEarlierTrades;
 
     private OrderHistory(long account, long order) {
         this.account = account;
@@ -117,7 +118,7 @@ public final class OrderHistory {
             now.listing().listingsOf(pair).forEach(listed -> history.pairIds.add(listed.id()));
         }
         Search search = history.search;
-        now.readLedger(search, history::addTrades);
+        history.findTrades(now, period.apply(search).fromStamp());
         Set<Integer> shards = new TreeSet<>();
         if (pair != null) {
             shards.add(pair.shard());
@@ -129,9 +130,7 @@ public final class OrderHistory {
                     .map(shard ->
                             CompletableFuture.supplyAsync(() -> results(now, shard, period.apply(search)), threads))
                     .toList();
-            if (!history.trades.isEmpty()) {
-                now.readLedger(Search.of(Search.Topic.OPERATIONS, 0, 0), history::addLedgerPage);
-            }
+            history.findReversals(now);
             searches.forEach(found -> Futures.join(found).forEach(history::addResults));
         }
         history.addOldRequests(now, period.apply(search));
@@ -141,8 +140,29 @@ public final class OrderHistory {
         return history;
     }
 
+    /** Those from before the stamp are wanted too, but a gap in the ledger there does not stop the search. */
+    private void findTrades(History.Moment now, long fromStamp) {
+        now.readLedger(search.between(fromStamp, Long.MAX_VALUE), this::addTrades);
+        if (fromStamp > 0) {
+            now.tryLedger(search.between(0, fromStamp))
+                    .ifPresentOrElse(pages -> pages.forEach(this::addTrades), () -> lacksEarlierTrades = true);
+        }
+    }
+
+    /** A reversal follows its trade. At this point the pieces are the order's trades. */
+    private void findReversals(History.Moment now) {
+        if (!reversed.isEmpty()) {
+            long oldest = pieces.stream()
+                    .mapToLong(piece -> piece.entry.stamp())
+                    .min()
+                    .orElseThrow();
+            now.readLedger(
+                    Search.of(Search.Topic.OPERATIONS, 0, 0).between(oldest, Long.MAX_VALUE), this::addLedgerPage);
+        }
+    }
+
     private void addResults(Piece piece) {
-        if (RequestSearch.isGap(piece.entry)) {
+        if (piece.entry.isGap()) {
             gapEnds.put(piece.lane, piece.entry.stamp());
         } else {
             pieces.add(piece);
@@ -248,6 +268,11 @@ public final class OrderHistory {
     /** Whether a replay met a gap in the archive. */
     public boolean lacksResults() {
         return lacksResults;
+    }
+
+    /** Whether the ledger could not be searched before the period. */
+    public boolean lacksEarlierTrades() {
+        return lacksEarlierTrades;
     }
 
     /** Those of its trades. */

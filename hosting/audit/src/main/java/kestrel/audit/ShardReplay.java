@@ -8,7 +8,6 @@ import java.util.PriorityQueue;
 import kestrel.cluster.ClusterFolder;
 import kestrel.cluster.Progress;
 import kestrel.history.Page;
-import kestrel.history.RequestSearch;
 import kestrel.history.Search;
 import kestrel.log.Cursor;
 import kestrel.log.Folder;
@@ -165,7 +164,7 @@ final class ShardReplay {
             for (int lacking = 0; slices.isEmpty() && rest.position() != Page.END; ) {
 
                 Page page = now.fundsPage(partition, member, rest);
-                if (page.entries().stream().noneMatch(RequestSearch::isGap)) {
+                if (page.entries().stream().noneMatch(Page.Found::isGap)) {
                     slices.addAll(page.entries());
 
                     rest = rest.from(page.next());

@@ -1,6 +1,5 @@
 package kestrel.node;
 
-import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Consumer;
@@ -11,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Carries the funds machine's questions to the process's thread, which alone may use links, and the answers back. */
 final class BatchLookups implements RetiredBatches {
-    private record Errand(RetireBatch.Digest id, long throughStamp, Consumer<@Nullable List<RetireBatch>> answer) {}
+    private record Errand(RetireBatch.Digest id, long throughStamp, Consumer<@Nullable Retirements> answer) {}
 
     private final RetiredBatches finder;
     private final Queue<Errand> asked = new ConcurrentLinkedQueue<>();
@@ -22,7 +21,7 @@ final class BatchLookups implements RetiredBatches {
     }
 
     @Override
-    public void find(RetireBatch.Digest id, long throughStamp, Consumer<@Nullable List<RetireBatch>> answer) {
+    public void find(RetireBatch.Digest id, long throughStamp, Consumer<@Nullable Retirements> answer) {
         asked.add(new Errand(id, throughStamp, answer));
     }
 

@@ -29,6 +29,7 @@ import kestrel.protocol.operate.RetireBatch;
 import kestrel.settlement.SettlementMachine;
 import kestrel.state.DerivedMachine;
 import kestrel.state.Memory;
+import kestrel.state.RetiredBatches.Retirements;
 import org.jspecify.annotations.Nullable;
 
 /** Funds groups, real shards and real settlement, each of which moves only when a test says so. */
@@ -108,7 +109,7 @@ final class FakeVenue {
     }
 
     /** Finds no more than it is asked for, as a ledger may that has got just so far. */
-    private void findRetired(RetireBatch.Digest id, long throughStamp, Consumer<@Nullable List<RetireBatch>> answer) {
+    private void findRetired(RetireBatch.Digest id, long throughStamp, Consumer<@Nullable Retirements> answer) {
         List<RetireBatch> found = new ArrayList<>();
         for (Entry entry : ledger) {
             new LedgerReader().wrap(entry.read()).visit(entry.stamp, (_, kind, record) -> {
@@ -121,7 +122,7 @@ final class FakeVenue {
                 }
             });
         }
-        answer.accept(batches.get(batchesSettled - 1).stamp >= throughStamp ? found : null);
+        answer.accept(batches.get(batchesSettled - 1).stamp >= throughStamp ? new Retirements(found, false) : null);
     }
 
     /** As the ledger has them. */

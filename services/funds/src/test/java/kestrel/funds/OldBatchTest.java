@@ -13,6 +13,8 @@ import kestrel.protocol.funds.Reply;
 import kestrel.protocol.funds.Reply.Transferred.Failure;
 import kestrel.protocol.operate.RetireBatch;
 import kestrel.protocol.operate.RetireBatch.Digest;
+import kestrel.state.RetiredBatches;
+import kestrel.state.RetiredBatches.Retirements;
 import org.junit.jupiter.api.Test;
 
 /** Batches that funds has retired to the ledger. */
@@ -62,6 +64,24 @@ class OldBatchTest extends Story {
         venue.settlementStopped = false;
 
         assertThat(send("old", "hash", ROWS)).isEqualTo(new Reply.Transferred(1, 3, 3, FAILED));
+    }
+
+    @Test
+    void afterAGapInTheLedgerOnlyThisPartitionsOwnRetirementSettlesIt() {
+        send("old", "hash", ROWS);
+        crowdOut();
+        RetiredBatches whole = group.ledger;
+        Digest any = Digest.of("any");
+        RetireBatch ofAnotherPartition = new RetireBatch(false, any, any, 1, 2, 3, List.of());
+        for (List<RetireBatch> afterGap : List.of(List.<RetireBatch>of(), List.of(ofAnotherPartition))) {
+            group.ledger = (_, _, answer) -> answer.accept(new Retirements(afterGap, true));
+            assertThat(send("old", "hash", ROWS)).isEqualTo(PENDING);
+        }
+
+        group.ledger = (id, stamp, answer) ->
+                whole.find(id, stamp, all -> answer.accept(all == null ? null : new Retirements(all.found(), true)));
+        assertThat(send("old", "hash", ROWS)).isEqualTo(new Reply.Transferred(1, 3, 3, FAILED));
+        assertThat(venue.balance(ANN, USD).available()).isEqualTo(1012);
     }
 
     @Test

@@ -8,7 +8,6 @@ import java.util.List;
 import java.util.stream.LongStream;
 import kestrel.history.Historian;
 import kestrel.history.Page;
-import kestrel.history.RequestSearch;
 import kestrel.history.Search;
 import kestrel.pipeline.mesh.MessageType;
 import kestrel.pipeline.spec.Role;
@@ -77,7 +76,7 @@ class FalseGapTest extends FixScene {
 
         assertThat(pages)
                 .isNotEmpty()
-                .allSatisfy(page -> assertThat(page.entries()).isNotEmpty().noneMatch(RequestSearch::isGap));
+                .allSatisfy(page -> assertThat(page.entries()).isNotEmpty().noneMatch(Page.Found::isGap));
         assertThat(answers).as("it was asked while it lacked entries").contains(Historian.Answer.FAILED);
     }
 }

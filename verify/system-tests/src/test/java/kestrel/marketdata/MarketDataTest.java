@@ -248,6 +248,29 @@ class MarketDataTest {
     }
 
     @Test
+    void tradesThatOnlyTheLedgerCanVouchForAreRefusedAndNotLeftOut() throws Exception {
+        trade(200);
+        client.drain();
+        names(Role.SETTLEMENT)
+                .forEach(twin -> Objects.requireNonNull(nodes.remove(twin)).close());
+
+        Reason refusal;
+        do {
+            refusal = gateways.getFirst()
+                    .trades(0)
+                    .handle((_, failure) -> failure instanceof MarketDataException e ? e.reason() : null)
+                    .get();
+        } while (refusal == Reason.SHARD_RECOVERING);
+        assertThat(refusal).isEqualTo(Reason.NOT_READY);
+
+        names(Role.SETTLEMENT).forEach(this::start);
+        assertThat(recentTrades(gateways.getFirst()))
+                .last()
+                .extracting(Print::tradeSeq)
+                .isEqualTo(takerFills.lastKey());
+    }
+
+    @Test
     void recentTradesAndTheBooksTimeOutlastARestartOfBothTwins() throws Exception {
         trade(2_000);
         client.drain();
@@ -369,8 +392,8 @@ class MarketDataTest {
         CompletableFuture<List<Print>> trades;
         do {
             trades = data.trades(0);
-        } while (trades.handle((_, failure) ->
-                        failure instanceof MarketDataException refusal && refusal.reason() == Reason.SHARD_RECOVERING)
+        } while (trades.handle((_, failure) -> failure instanceof MarketDataException refusal
+                        && (refusal.reason() == Reason.SHARD_RECOVERING || refusal.reason() == Reason.NOT_READY))
                 .get());
         return trades.get();
     }

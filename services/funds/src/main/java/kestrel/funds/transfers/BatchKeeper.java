@@ -1,7 +1,7 @@
 package kestrel.funds.transfers;
 
 import java.util.LinkedHashMap;
-import java.util.List;
+import java.util.Optional;
 import java.util.function.IntPredicate;
 import kestrel.funds.FundsState;
 import kestrel.funds.changes.Recorder;
@@ -32,8 +32,7 @@ final class BatchKeeper {
         boolean searching;
         long throughStamp;
 
-        @Nullable
-        List<RetireBatch> answer;
+        RetiredBatches.@Nullable Retirements answer;
 
         Inquiry(long retiredBy) {
             this.retiredBy = retiredBy;
@@ -92,11 +91,14 @@ final class BatchKeeper {
             return false;
         }
         inquiries.remove(id);
-        inquiry.answer.reversed().stream()
-                .filter(retirement -> retirement.isOf(state.partition, state.listing()))
-                .findFirst()
-                .ifPresent(retirement -> log(retirement.recall()));
+        latestOwn(inquiry.answer).ifPresent(retirement -> log(retirement.recall()));
         return true;
+    }
+
+    private Optional<RetireBatch> latestOwn(RetiredBatches.Retirements all) {
+        return all.found().reversed().stream()
+                .filter(retirement -> retirement.isOf(state.partition, state.listing()))
+                .findFirst();
     }
 
     /** An earlier release took the other half's rows for failures after a split, and such a batch may be unfinished. */
@@ -130,7 +132,10 @@ final class BatchKeeper {
         ledger.find(id, laneStamp, answer -> {
             searches--;
             inquiry.searching = false;
-            inquiry.answer = answer;
+            // This partition's retirement may lie in a gap, whatever other partitions retired after that.
+            boolean isInDoubt =
+                    answer != null && answer.followGap() && latestOwn(answer).isEmpty();
+            inquiry.answer = isInDoubt ? null : answer;
         });
     }
 

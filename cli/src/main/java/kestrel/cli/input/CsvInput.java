@@ -245,9 +245,9 @@ final class CsvInput {
                     throw fault(layout.headerLine(), place, "appears twice");
                 }
             } else if (!name.isEmpty()) {
-                var meant = header.meantBy(name, names);
-                if (meant.isPresent()) {
-                    throw fault(layout.headerLine(), place, "is not known; is it " + meant.get() + "?");
+                List<String> meant = header.meantBy(name, names);
+                if (!meant.isEmpty()) {
+                    throw fault(layout.headerLine(), place, "is not known; is it " + String.join(" or ", meant) + "?");
                 }
                 Progress.say(file + ": ignoring column " + quote(name));
             }

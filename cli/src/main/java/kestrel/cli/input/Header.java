@@ -4,7 +4,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
-import java.util.Optional;
 
 /** The columns that a kind of file has. A column's number is its place here, whatever its place in a file. */
 record Header(List<String> required, List<String> optional) {
@@ -33,13 +32,13 @@ record Header(List<String> required, List<String> optional) {
         return required.stream().filter(name -> !names.contains(name)).toList();
     }
 
-    /** The optional column that an unknown one was probably meant to be. */
-    Optional<String> meantBy(String unknown, List<String> names) {
+    /** The optional columns that an unknown one may have been meant to be. */
+    List<String> meantBy(String unknown, List<String> names) {
         return optional.stream()
                 .filter(name -> !names.contains(name)
                         && (name.equals(unknown + "s")
                                 || name.replace("_", "").regionMatches(0, unknown.replace("_", ""), 0, TYPO_PREFIX)))
-                .findFirst();
+                .toList();
     }
 
     @Override

@@ -393,6 +393,12 @@ class InputFilesTest {
                 .hasMessageContainingAll("BTC-USB", "unprotected");
     }
 
+    @Test
+    void aMisspeltColumnIsOfferedEveryNameThatItResembles() {
+        assertThatThrownBy(() -> OrderFile.read(file(OrderFile.COLUMNS + ",trailing_bps\n"), LISTING, _ -> {}))
+                .hasMessageContaining("is it trail or trail_bps?");
+    }
+
     private List<Boolean> quotePlacesLevels(String headings, String cells) throws IOException {
         List<Boolean> read = new ArrayList<>();
         OrderFile.read(

@@ -50,6 +50,12 @@ final class PayoutCommands {
         @Override
         void run(BlockingClient client) {
             Venue venue = client.venue();
+            if (venue.witness().drill()) {
+                // A drill rehearses every step of a restore, so none may fail.
+                Progress.say("this venue is a drill, so it claims no witness and has nothing to book");
+                print(List.of());
+                return;
+            }
             if (!venue.witness().exists()) {
                 throw new CommandException(
                         "the venue has no witness, so it knows of no payouts; see kestrel venue witness");

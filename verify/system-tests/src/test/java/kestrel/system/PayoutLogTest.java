@@ -39,6 +39,7 @@ class PayoutLogTest {
             withdraw(old, "unseen").output();
 
             try (TestCluster drill = restore("drill", files.resolve("backup"), "--drill")) {
+                assertThat(drill.succeed("venue rebook")).hasLineCount(1);
                 drill.succeed("venue open");
                 withdraw(drill, "rehearsed").output();
                 assertThat(drill.succeed("status")).contains("drill");

@@ -13,7 +13,7 @@ The log has all that follows the restore, since it is trimmed only by what reads
 
 **Left.** The old files still keep such a venue from archiving, as they did [under 0.4.0](restored-venue-cannot-use-the-old-archive-storage.md), and a new twin has no log to judge them by until it has copied one.
 A process cannot remove them: a rehearsed restore looks the same, and there they are the only copy of a running venue's ledger. Moving the venue to a `history-N` folder would need every host's cluster file changed, and the older ledger copied, in the midst of an upgrade.
-The manual has [the steps](../../docs/archive.md#a-venue-that-040-restored), and the case is `earlier-restore-cannot-archive-on-its-old-storage.py`.
+The manual has [the steps](../../CHANGELOG.md#a-venue-that-040-restored), and the case is `earlier-restore-cannot-archive-on-its-old-storage.py`.
 
 **Tests.** `LedgerSearchTest.anArchiveOfAnotherHistoryGivesNothingWhereTheLogHasEntries`. `damageInTheLogIsReadFromTheArchive` keeps what the fallback is for.
 

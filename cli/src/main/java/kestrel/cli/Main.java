@@ -7,48 +7,8 @@ import java.util.Locale;
 import java.util.concurrent.CompletionException;
 import kestrel.audit.Overtaken;
 import kestrel.audit.Unreadable;
-import kestrel.cli.host.ArchiveCommand;
-import kestrel.cli.host.BackupCommands;
-import kestrel.cli.host.CertifyCommand;
-import kestrel.cli.host.DownCommand;
-import kestrel.cli.host.InitCommand;
 import kestrel.cli.host.NodeCommand;
-import kestrel.cli.host.PackCommand;
-import kestrel.cli.host.PartitionCommand;
-import kestrel.cli.host.ProcessCommand;
-import kestrel.cli.host.RestartCommands;
-import kestrel.cli.host.SecretCommand;
-import kestrel.cli.host.ShardCommand;
-import kestrel.cli.host.StandbyCommand;
-import kestrel.cli.host.StatusCommand;
-import kestrel.cli.host.TargetsCommand;
-import kestrel.cli.host.UpCommand;
-import kestrel.cli.operate.AccountCommand;
-import kestrel.cli.operate.AssetCommand;
-import kestrel.cli.operate.FeesCommand;
-import kestrel.cli.operate.KeyCommand;
-import kestrel.cli.operate.PairCommand;
-import kestrel.cli.operate.ReverseCommand;
-import kestrel.cli.operate.TransferCommand;
-import kestrel.cli.operate.UpgradeCommand;
-import kestrel.cli.operate.VenueCommand;
 import kestrel.cli.output.StandardOutput;
-import kestrel.cli.read.AuditCommand;
-import kestrel.cli.read.BalancesCommand;
-import kestrel.cli.read.HistoryCommand;
-import kestrel.cli.read.InspectCommand;
-import kestrel.cli.read.LedgerCommand;
-import kestrel.cli.read.OperationsCommand;
-import kestrel.cli.read.OrdersCommand;
-import kestrel.cli.read.StatementCommand;
-import kestrel.cli.read.TradesCommand;
-import kestrel.cli.send.SendCommand;
-import kestrel.cli.trial.BenchCommand;
-import kestrel.cli.trial.ChaosCommand;
-import kestrel.cli.trial.CheckAnswersCommand;
-import kestrel.cli.trial.DemoCommand;
-import kestrel.cli.trial.GenerateCommand;
-import kestrel.cli.trial.SimCommand;
 import kestrel.client.ClientException;
 import kestrel.cluster.ClusterFolder;
 import kestrel.cluster.CommandException;
@@ -79,57 +39,6 @@ import picocli.CommandLine.ScopeType;
 public final class Main {
     private static final int FAILED = 1;
     private static final int MISUSED = 2;
-
-    /** In the order in which help lists them. */
-    static List<Class<?>> commands() {
-        return List.of(
-                DemoCommand.class,
-                UpCommand.class,
-                DownCommand.class,
-                InitCommand.class,
-                PackCommand.class,
-                CertifyCommand.class,
-                SecretCommand.class,
-                ArchiveCommand.class,
-                NodeCommand.class,
-                StatusCommand.class,
-                TargetsCommand.class,
-                TransferCommand.Deposit.class,
-                TransferCommand.Withdraw.class,
-                SendCommand.class,
-                BalancesCommand.class,
-                OrdersCommand.class,
-                TradesCommand.class,
-                AuditCommand.class,
-                HistoryCommand.class,
-                StatementCommand.class,
-                LedgerCommand.class,
-                OperationsCommand.class,
-                InspectCommand.class,
-                KeyCommand.class,
-                AssetCommand.class,
-                PairCommand.class,
-                FeesCommand.class,
-                AccountCommand.class,
-                VenueCommand.class,
-                ReverseCommand.class,
-                RestartCommands.HandOver.class,
-                RestartCommands.Restart.class,
-                RestartCommands.ReadyToStop.class,
-                UpgradeCommand.class,
-                ProcessCommand.class,
-                ShardCommand.class,
-                PartitionCommand.class,
-                StandbyCommand.class,
-                BackupCommands.Take.class,
-                BackupCommands.Rebuild.class,
-                BackupCommands.Force.class,
-                BenchCommand.class,
-                GenerateCommand.class,
-                CheckAnswersCommand.class,
-                ChaosCommand.class,
-                SimCommand.class);
-    }
 
     @Option(
             names = {"-h", "--help"},
@@ -195,12 +104,14 @@ public final class Main {
     private static int parseAndRun(String... args) {
         CommandLine line = new CommandLine(new Main());
         // Modelling a command is slow, so only the one asked for is modelled.
-        List<Class<?>> named = commands().stream()
-                .filter(command -> args.length > 0
-                        && command.getAnnotation(Command.class).name().equals(args[0]))
+        List<Class<?>> named = Commands.all().stream()
+                .filter(command -> args.length > 0 && Commands.nameOf(command).equals(args[0]))
                 .toList();
         line.getCommandSpec().version("kestrel " + Release.THIS.name());
-        (named.isEmpty() ? commands() : named).forEach(line::addSubcommand);
+        (named.isEmpty() ? Commands.all() : named).forEach(line::addSubcommand);
+        if (named.isEmpty()) {
+            Commands.groupHelp(line);
+        }
         if (args.length == 0) {
             line.usage(System.err);
             return MISUSED;

@@ -28,6 +28,15 @@ class HelpTest {
     }
 
     @Test
+    void theFirstHelpListsEachCommandOnceUnderItsTask() {
+        String help = Invocation.of("--help").output();
+        assertThat(Commands.all())
+                .allSatisfy(command -> assertThat(help).containsOnlyOnce("\n  " + Commands.nameOf(command) + " "));
+        assertThat(help)
+                .containsSubsequence("Start and stop:", "\n  up ", "Read and check:", "\n  audit ", "Run the market:");
+    }
+
+    @Test
     void aMissingArgumentIsNamedInOneLine() {
         commands()
                 .filter(command -> !command.subcommands().isEmpty()
@@ -55,7 +64,7 @@ class HelpTest {
     }
 
     private static Stream<CommandSpec> commands() {
-        return Main.commands().stream()
+        return Commands.all().stream()
                 .map(CommandLine::new)
                 .flatMap(command -> Stream.concat(Stream.of(command), command.getSubcommands().values().stream()))
                 .map(CommandLine::getCommandSpec);

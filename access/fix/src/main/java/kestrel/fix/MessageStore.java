@@ -10,6 +10,7 @@ import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 import kestrel.fix.StoreReader.Baseline;
+import kestrel.fix.legacy.EarlierRejects;
 import kestrel.protocol.Action;
 import kestrel.protocol.Decoder;
 import kestrel.protocol.Encoder;
@@ -497,7 +498,11 @@ final class MessageStore {
     private void loadSmallTables(SessionStoreRecord kind, Decoder in) {
         scopes.load(kind, in);
         quoted.load(kind, in);
-        earlierRejects.load(kind, in);
+        if (kind == SessionStoreRecord.RESTATEMENT) {
+            earlierRejects.clear();
+        } else if (kind == SessionStoreRecord.NAMELESS_REJECT) {
+            earlierRejects.load(in);
+        }
     }
 
     private void setDecided(long seq) {

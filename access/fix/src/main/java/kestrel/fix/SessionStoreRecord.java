@@ -33,7 +33,7 @@ enum SessionStoreRecord {
     MASS_SCOPE,
     /** Release 0.5.0's note of an OrigClOrdID, which requests now carry. */
     TARGET_NAME,
-    /** One of the {@link EarlierRejects}, or with only its key its end. */
+    /** One of the {@link kestrel.fix.legacy.EarlierRejects}, or with only its key its end. */
     NAMELESS_REJECT,
     /** One of the {@link QuotedPairs}. */
     QUOTED_PAIR,

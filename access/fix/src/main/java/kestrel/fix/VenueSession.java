@@ -15,6 +15,7 @@ import kestrel.client.Gap;
 import kestrel.client.Proxy;
 import kestrel.client.Report;
 import kestrel.client.ReportListener;
+import kestrel.fix.legacy.EarlierRejects;
 import kestrel.protocol.Reason;
 import kestrel.protocol.client.Accounts;
 import kestrel.protocol.client.Notice;
@@ -90,7 +91,7 @@ final class VenueSession implements ReportListener {
 
     void start(Runnable whenOpen) {
         onOpen = whenOpen;
-        store.earlierRejects.send(rejects, store.sessionStore);
+        store.earlierRejects.drain(this::sendOwedReject);
         long rank = store.sessionStore.takenMicros();
         if (fresh.isNeeded(store, store.history())) {
             skipToPresent(() -> connect(rank));
@@ -403,5 +404,20 @@ final class VenueSession implements ReportListener {
                     "cursor_expired: the logs no longer reach back to this session's last report, and the ledger cannot"
                             + " stand in; try later, or log on with ResetSeqNumFlag=Y, and reconcile from order status and trades");
         }
+    }
+
+    private void sendOwedReject(EarlierRejects.Key request, EarlierRejects.Owed reject) {
+        Ticket ticket = new Ticket(0, reject.type(), false);
+        ticket.account = request.account();
+        ticket.target = reject.target();
+        ticket.clOrdId = reject.clOrdId();
+        ticket.origClOrdId = reject.origClOrdId();
+        ticket.symbol = reject.symbol();
+        rejects.tooLate(ticket, reject.text());
+        store.sessionStore
+                .begin(SessionStoreRecord.NAMELESS_REJECT)
+                .varint(request.account())
+                .varint(request.id());
+        store.sessionStore.finish();
     }
 }

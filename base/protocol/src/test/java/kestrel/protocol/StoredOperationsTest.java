@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
+import kestrel.protocol.legacy.SetPaused;
+import kestrel.protocol.legacy.SplitPartition;
 import kestrel.protocol.operate.AddPartition;
 import kestrel.protocol.operate.BringBack;
 import kestrel.protocol.operate.CallOffPartition;
@@ -28,9 +30,7 @@ import kestrel.protocol.operate.SetFrozen;
 import kestrel.protocol.operate.SetHalted;
 import kestrel.protocol.operate.SetIsolated;
 import kestrel.protocol.operate.SetPairState;
-import kestrel.protocol.operate.SetPaused;
 import kestrel.protocol.operate.SetReference;
-import kestrel.protocol.operate.SplitPartition;
 import net.jqwik.api.Example;
 
 /** The ledger keeps operations for good. */

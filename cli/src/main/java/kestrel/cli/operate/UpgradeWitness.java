@@ -8,8 +8,8 @@ import kestrel.client.ClientException;
 import kestrel.cluster.ClusterFolder;
 import kestrel.cluster.CommandException;
 import kestrel.cluster.LocalWitness;
-import kestrel.cluster.OneStopUpgrade;
 import kestrel.cluster.Progress;
+import kestrel.cluster.legacy.OneStopUpgrade;
 import kestrel.protocol.operate.SetWitness;
 import org.jspecify.annotations.Nullable;
 

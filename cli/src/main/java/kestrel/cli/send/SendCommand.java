@@ -9,7 +9,7 @@ import kestrel.cli.input.OrderFile;
 import kestrel.cli.options.Clients;
 import kestrel.cli.options.DirOption;
 import kestrel.cli.options.KeyOption;
-import kestrel.cli.warm.SenderWarmUp;
+import kestrel.cli.warm.driver.SenderWarmUp;
 import kestrel.cluster.ClusterFolder;
 import kestrel.cluster.CommandException;
 import kestrel.cluster.Credential;

@@ -12,7 +12,7 @@ import kestrel.bench.api.ApiKind;
 import kestrel.bench.fleet.Fleet;
 import kestrel.cli.options.Arguments;
 import kestrel.cli.options.RunOptions;
-import kestrel.cli.warm.SenderWarmUp;
+import kestrel.cli.warm.driver.SenderWarmUp;
 import kestrel.cluster.ClusterFolder;
 import kestrel.cluster.CommandException;
 import kestrel.cluster.Layout;

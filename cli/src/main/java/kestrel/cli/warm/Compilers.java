@@ -8,8 +8,8 @@ import java.util.Map;
 import java.util.stream.Stream;
 
 /** What a JVM's compilers are doing, from what Linux says of its threads. Elsewhere they seem quiet. */
-final class Compilers {
-    enum Activity {
+public final class Compilers {
+    public enum Activity {
         QUIET,
         BUSY,
         /** They waited for a core for over a third of their time. */
@@ -35,12 +35,12 @@ final class Compilers {
         sinceNanos = nowNanos;
     }
 
-    static Compilers of(long pid) {
+    public static Compilers of(long pid) {
         return new Compilers(Path.of("/proc/" + pid + "/task"), System.nanoTime());
     }
 
     /** Since the last call, or since the JVM started. */
-    Activity activity(long nowNanos) {
+    public Activity activity(long nowNanos) {
         try (Stream<Path> all = Files.list(threads)) {
             all.forEach(this::read);
         } catch (IOException _) {

@@ -64,22 +64,23 @@ public final class WarmUp {
     /** Starts this host's processes, and waits until some of them are warm, or other programs take their cores. */
     public static void together(Cluster cluster, List<ProcessSpec> processes, Duration timeout) {
         ClusterFolder folder = cluster.folder();
-        List<String> cast = new ArrayList<>();
+        List<String> hosted = new ArrayList<>();
         for (ProcessSpec process : processes) {
             String role = process.roleName() + "-";
-            cast.add(role + cast.stream().filter(name -> name.startsWith(role)).count());
+            hosted.add(
+                    role + hosted.stream().filter(name -> name.startsWith(role)).count());
         }
         WarmUpCluster throwaway;
         try {
-            throwaway = new WarmUpCluster(script(folder, RATE, LIMIT, cast), false);
+            throwaway = new WarmUpCluster(plan(folder, RATE, LIMIT, hosted), false);
         } catch (CommandException e) {
             failed(e);
             cluster.up(timeout);
             return;
         }
         try (throwaway) {
-            for (int i = 0; i < cast.size(); i++) {
-                throwaway.part(cast.get(i)).offerTo(folder, processes.get(i).name());
+            for (int i = 0; i < hosted.size(); i++) {
+                throwaway.part(hosted.get(i)).offerTo(folder, processes.get(i).name());
             }
             cluster.up(timeout, ProcessState::isServing);
             List<Compilers> compilers = processes.stream()
@@ -113,9 +114,9 @@ public final class WarmUp {
     }
 
     /** Lends a client a cluster to send to, unless the host is too small for both. */
-    static void asClient(ClusterFolder real, Consumer<ClusterFolder> rehearsal) {
+    public static void asClient(ClusterFolder real, Consumer<ClusterFolder> rehearsal) {
         if (isWanted() && cores() >= LEAST_CORES_TO_WAIT) {
-            try (WarmUpCluster throwaway = new WarmUpCluster(script(real, 0, WarmUpNode.LONGEST, List.of()), false)) {
+            try (WarmUpCluster throwaway = new WarmUpCluster(plan(real, 0, WarmUpNode.LONGEST, List.of()), false)) {
                 rehearsal.accept(throwaway.folder());
             } catch (RuntimeException e) {
                 failed(e);
@@ -133,7 +134,7 @@ public final class WarmUp {
         return 2 * members <= cores && processes < 2 * cores;
     }
 
-    static void failed(Exception cause) {
+    public static void failed(Exception cause) {
         Progress.say("the warm-up failed, so the first orders may be slow: " + cause.getMessage());
     }
 
@@ -171,7 +172,7 @@ public final class WarmUp {
         String role = folder.member(name).roleName() + "-0";
         BooleanSupplier leads = () -> WarmUpNode.statusOf(node, loop).leader();
         try (WarmUpCluster throwaway =
-                new WarmUpCluster(script(folder, FOLLOWERS_RATE, FOLLOWERS_LIMIT, List.of(role)), true)) {
+                new WarmUpCluster(plan(folder, FOLLOWERS_RATE, FOLLOWERS_LIMIT, List.of(role)), true)) {
             play(throwaway.part(role), loop, leads, practice);
         }
         return !leads.getAsBoolean();
@@ -188,9 +189,9 @@ public final class WarmUp {
     }
 
     /** Two partitions run all the code that more would. */
-    private static Script script(ClusterFolder real, long rate, Duration limit, List<String> cast) {
+    private static WarmUpPlan plan(ClusterFolder real, long rate, Duration limit, List<String> hosted) {
         int partitions = real.members().stream().anyMatch(member -> member.partition() > 0) ? 2 : 1;
-        return new Script(real.file().tls(), partitions, rate, limit, cast);
+        return new WarmUpPlan(real.file().tls(), partitions, rate, limit, hosted);
     }
 
     private static void inBackground(Node node, Runnable task) {

@@ -3,6 +3,7 @@ package kestrel.cli.warm;
 import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.lang.ProcessBuilder.Redirect;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.DirectoryStream;
@@ -22,18 +23,21 @@ import kestrel.runtime.Wait;
 
 /**
  * A cluster that exists only so that code gets run. It lives in a temporary folder, and in a JVM of its own, the
- * {@link WarmUpDriver}, so that each process compiles only what it will really use. That JVM ends with this one.
+ * {@code WarmUpDriver}, so that each process compiles only what it will really use. That JVM ends with this one.
  */
-final class WarmUpCluster implements AutoCloseable {
+public final class WarmUpCluster implements AutoCloseable {
+    /** By name, so that a process of the venue links none of the code that makes the traffic. */
+    private static final String DRIVER = "kestrel.cli.warm.driver.WarmUpDriver";
+
     private static final Duration PATIENCE = Duration.ofSeconds(10);
     private static final String PREFIX = "kestrel-warm-up-";
     private static final Duration ABANDONED = Duration.ofHours(1);
 
     private final Path path;
-    private final Process director;
+    private final Process driver;
 
     /** @param yields whether it should leave the cores to other programs, since nobody waits for it */
-    WarmUpCluster(Script script, boolean yields) {
+    WarmUpCluster(WarmUpPlan plan, boolean yields) {
         try {
             path = Files.createTempDirectory(PREFIX);
             discardAbandoned(path);
@@ -49,10 +53,10 @@ final class WarmUpCluster implements AutoCloseable {
                     "-XX:-UsePerfData",
                     "-XX:+ExitOnOutOfMemoryError"));
             options.addAll(NativeFolder.options());
-            command.addAll(JavaCommand.of(options, JavaCommand.cache(), WarmUpDriver.class.getName()));
+            command.addAll(JavaCommand.of(options, JavaCommand.cache(), DRIVER));
             command.add(path.toString());
-            command.addAll(script.arguments());
-            director = new ProcessBuilder(command)
+            command.addAll(plan.arguments());
+            driver = new ProcessBuilder(command)
                     .redirectOutput(Redirect.DISCARD)
                     .redirectError(Redirect.INHERIT)
                     .start();
@@ -61,9 +65,9 @@ final class WarmUpCluster implements AutoCloseable {
         }
     }
 
-    /** Waits until the director has written the folder. */
-    static ClusterFolder open(Path path, ProcessHandle director) {
-        Wait.until(PATIENCE, () -> ClusterFolder.exists(path) || !director.isAlive());
+    /** Waits until the driver has written the folder. */
+    static ClusterFolder open(Path path, ProcessHandle driver) {
+        Wait.until(PATIENCE, () -> ClusterFolder.exists(path) || !driver.isAlive());
         return ClusterFolder.open(path);
     }
 
@@ -77,10 +81,10 @@ final class WarmUpCluster implements AutoCloseable {
                             && Files.getLastModifiedTime(other, NOFOLLOW_LINKS)
                                     .toInstant()
                                     .isBefore(latest)) {
-                        WarmUpDriver.discard(other);
+                        discard(other);
                     }
                 } catch (NoSuchFileException _) {
-                    // Its own director has just deleted it.
+                    // Its own driver has just deleted it.
                 }
             }
         } catch (AccessDeniedException _) {
@@ -88,30 +92,43 @@ final class WarmUpCluster implements AutoCloseable {
         }
     }
 
+    /** A file that exists for as long as the driver needs the real processes to take part. */
+    public static Path runningMark(Path throwaway) {
+        return throwaway.resolve("playing");
+    }
+
+    public static void discard(Path throwaway) {
+        try {
+            ClusterFolder.deleteTree(throwaway);
+        } catch (CommandException | UncheckedIOException _) {
+            // It is gone, or something still writes to it.
+        }
+    }
+
     ClusterFolder folder() {
-        return open(path, director.toHandle());
+        return open(path, driver.toHandle());
     }
 
     WarmUpRole part(String name) {
-        return new WarmUpRole(director.pid(), name, path);
+        return new WarmUpRole(driver.pid(), name, path);
     }
 
     /** Returns whether the script has ended. */
     boolean await(Duration limit) {
-        return Wait.until(limit, () -> !director.isAlive());
+        return Wait.until(limit, () -> !driver.isAlive());
     }
 
     @Override
     public void close() {
         try {
-            director.getOutputStream().close();
+            driver.getOutputStream().close();
         } catch (IOException _) {
             // It has already ended.
         }
-        director.onExit()
-                .completeOnTimeout(director, PATIENCE.toSeconds(), TimeUnit.SECONDS)
+        driver.onExit()
+                .completeOnTimeout(driver, PATIENCE.toSeconds(), TimeUnit.SECONDS)
                 .join();
-        director.destroyForcibly().onExit().join();
-        WarmUpDriver.discard(path);
+        driver.destroyForcibly().onExit().join();
+        discard(path);
     }
 }

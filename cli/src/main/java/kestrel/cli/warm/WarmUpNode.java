@@ -22,23 +22,23 @@ import kestrel.runtime.LoopThread;
 import kestrel.runtime.Wait;
 
 /** A process of a throwaway cluster, on threads of its own. It shares nothing but code with the real one beside it. */
-final class WarmUpNode {
+public final class WarmUpNode {
     /** For which a throwaway cluster runs if whatever should end it hangs. */
     static final Duration LONGEST = Duration.ofMinutes(1);
 
     private WarmUpNode() {}
 
-    static LoopThread start(ClusterFolder folder, String name) {
+    public static LoopThread start(ClusterFolder folder, String name) {
         return start(folder, name, (_, _) -> {});
     }
 
-    /** Returns when the director has finished or died, or the real process has no time for this any more. */
+    /** Returns when the driver has finished or died, or the real process has no time for this any more. */
     static void play(WarmUpRole part, BooleanSupplier isNeededElsewhere, Consumer<ProcessStatus> watcher) {
-        part.director().ifPresent(director -> {
-            ClusterFolder folder = WarmUpCluster.open(part.throwaway(), director);
+        part.driver().ifPresent(driver -> {
+            ClusterFolder folder = WarmUpCluster.open(part.throwaway(), driver);
             List<ApiServers> apis = new CopyOnWriteArrayList<>();
             CompletableFuture<Supplier<ProcessStatus>> status = new CompletableFuture<>();
-            // The lock tells the director whose compilers to watch, and when the files are free.
+            // The lock tells the driver whose compilers to watch, and when the files are free.
             try (ProcessLock _ = folder.lock(part.name());
                     LoopThread _ = start(folder, part.name(), (loop, node) -> {
                         status.complete(() -> statusOf(node, loop));
@@ -48,8 +48,8 @@ final class WarmUpNode {
                     })) {
                 Wait.until(LONGEST, () -> {
                     watcher.accept(status.join().get());
-                    return !director.isAlive()
-                            || !Files.exists(WarmUpDriver.sign(part.throwaway()))
+                    return !driver.isAlive()
+                            || !Files.exists(WarmUpCluster.runningMark(part.throwaway()))
                             || isNeededElsewhere.getAsBoolean();
                 });
             } finally {

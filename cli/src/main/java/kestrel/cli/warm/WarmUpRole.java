@@ -8,20 +8,20 @@ import kestrel.cluster.ClusterFolder;
 import kestrel.cluster.CommandException;
 
 /** A process of a throwaway cluster, for a real process to play. {@code up} leaves it in a file, which is read once. */
-record WarmUpRole(long directorPid, String name, Path throwaway) {
+record WarmUpRole(long driverPid, String name, Path throwaway) {
     private static final String VERSION = "1";
 
     void offerTo(ClusterFolder folder, String process) {
         Path file = file(folder, process);
         try {
             Files.createDirectories(file.getParent());
-            Files.writeString(file, String.join("\n", VERSION, "" + directorPid, name, throwaway.toString()));
+            Files.writeString(file, String.join("\n", VERSION, "" + driverPid, name, throwaway.toString()));
         } catch (IOException e) {
             throw CommandException.cannot("write", file, e);
         }
     }
 
-    /** Empty unless a part was offered whose director still runs. */
+    /** Empty unless a part was offered whose driver still runs. */
     static Optional<WarmUpRole> take(ClusterFolder folder, String process) {
         Path file = file(folder, process);
         try {
@@ -29,15 +29,15 @@ record WarmUpRole(long directorPid, String name, Path throwaway) {
             Files.delete(file);
             return lines.length == 4 && lines[0].equals(VERSION)
                     ? Optional.of(new WarmUpRole(Long.parseLong(lines[1]), lines[2], Path.of(lines[3])))
-                            .filter(part -> part.director().isPresent() && Files.isDirectory(part.throwaway))
+                            .filter(part -> part.driver().isPresent() && Files.isDirectory(part.throwaway))
                     : Optional.empty();
         } catch (IOException | IllegalArgumentException _) {
             return Optional.empty();
         }
     }
 
-    Optional<ProcessHandle> director() {
-        return ProcessHandle.of(directorPid);
+    Optional<ProcessHandle> driver() {
+        return ProcessHandle.of(driverPid);
     }
 
     private static Path file(ClusterFolder folder, String process) {

@@ -63,10 +63,10 @@ class WarmUpRulesTest {
         assertThat(practice.isEnough()).isTrue();
     }
 
-    private static List<String> leadersOf(List<String> cast, List<String> members) {
-        Script script = new Script(false, 2, 1, Duration.ZERO, cast);
+    private static List<String> leadersOf(List<String> hosted, List<String> members) {
+        WarmUpPlan plan = new WarmUpPlan(false, 2, 1, Duration.ZERO, hosted);
         return IntStream.range(0, 12)
-                .mapToObj(term -> script.leaderIn(term, members))
+                .mapToObj(term -> plan.leaderIn(term, members))
                 .toList();
     }
 

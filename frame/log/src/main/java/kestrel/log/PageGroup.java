@@ -1,6 +1,7 @@
 package kestrel.log;
 
 import java.util.Arrays;
+import kestrel.log.legacy.UnpackedPages;
 import kestrel.protocol.Bytes;
 import kestrel.protocol.Decoder;
 import kestrel.protocol.MalformedException;
@@ -87,14 +88,9 @@ final class PageGroup {
         require(at == length);
     }
 
-    /** As {@link #load} for releases 0.1.0 and 0.2.0: each page is its name and then its differences, as whole words. */
+    /** As {@link #load}, for a record that does not start with {@link #FORMAT}. */
     void loadUnpacked(int length, Memory memory, Memory.Loader loader) {
-        for (int at = 0; at + (1 + WORDS) * Long.BYTES <= length; at += (1 + WORDS) * Long.BYTES) {
-            for (int word = 0; word < WORDS; word++) {
-                page[word] = Bytes.getLong(bytes, at + (1 + word) * Long.BYTES);
-            }
-            loadPage(Bytes.getLong(bytes, at), memory, loader);
-        }
+        UnpackedPages.read(bytes, length, page, name -> loadPage(name, memory, loader));
     }
 
     private void loadPage(long name, Memory memory, Memory.Loader loader) {

@@ -18,6 +18,7 @@ import kestrel.protocol.ledger.LedgerReader;
 import kestrel.protocol.ledger.LedgerRecord;
 import kestrel.protocol.ledger.LedgerTrade;
 import kestrel.protocol.ledger.TradeId;
+import kestrel.protocol.legacy.SplitPartition;
 import kestrel.protocol.operate.AddPartition;
 import kestrel.protocol.operate.BringBack;
 import kestrel.protocol.operate.Operated;
@@ -29,7 +30,6 @@ import kestrel.protocol.operate.SetFees;
 import kestrel.protocol.operate.SetFrozen;
 import kestrel.protocol.operate.SetPairState;
 import kestrel.protocol.operate.SetProtection;
-import kestrel.protocol.operate.SplitPartition;
 import org.jspecify.annotations.Nullable;
 
 /** Holds the ledger to what operators did: their keys, the terms that they set, their freezes and their reversals. */

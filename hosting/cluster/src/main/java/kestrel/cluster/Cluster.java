@@ -15,6 +15,7 @@ import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import kestrel.cluster.legacy.OneStopUpgrade;
 import kestrel.pipeline.health.Inspector;
 import kestrel.pipeline.health.ProcessStatus;
 import kestrel.pipeline.health.ServiceStatus;

@@ -4,6 +4,7 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
+import kestrel.cluster.legacy.OrderMembers;
 import kestrel.pipeline.spec.ClusterSpec;
 import kestrel.pipeline.spec.Endpoints;
 import kestrel.pipeline.spec.ProcessSpec;
@@ -81,7 +82,7 @@ public record ClusterFile(
         return new ClusterFile(version, id, History.UNKNOWN, number, test, spin, tls, shards, tuning, List.copyOf(own));
     }
 
-    static ClusterFile read(Path file) {
+    public static ClusterFile read(Path file) {
         return TomlFile.read(file, FolderVersion.CURRENT, toml -> {
             toml.only("version", "id", "history", "site", "test", "spin", "tls", "shards", "tuning", "process");
             Tuning tuning = Tuning.DEFAULT;

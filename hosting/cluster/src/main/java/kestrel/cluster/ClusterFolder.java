@@ -40,7 +40,7 @@ import org.jspecify.annotations.Nullable;
 
 /** A cluster's folder: its cluster file, its credentials, and the data and output of the processes on this host. */
 public final class ClusterFolder {
-    static final String CLUSTER_FILE = "cluster.toml";
+    public static final String CLUSTER_FILE = "cluster.toml";
     static final String CREDENTIALS = "credentials";
 
     private static final Duration SILENCE_PER_CROWDING = Duration.ofMillis(300);

@@ -184,7 +184,7 @@ public final class ClusterPlan {
     /** The order log's members follow those of the partitions. */
     private static String name(Role role, int index, int partitions) {
         int beyond = index - ClusterSpec.MEMBERS * partitions;
-        return role == Role.FUNDS && beyond >= 0 ? OrderMembers.name(beyond) : Words.of(role) + "-" + index;
+        return role == Role.FUNDS && beyond >= 0 ? FolderEdits.orderMemberName(beyond) : Words.of(role) + "-" + index;
     }
 
     private int[] runOfPorts(int count) {

@@ -60,8 +60,8 @@ public final class FolderEdits {
                 Stream.concat(folder.members().stream(), others.stream()).toList();
         Set<String> names = all.stream().map(ProcessSpec::name).collect(Collectors.toSet());
         String name = IntStream.iterate(0, index -> index + 1)
-                .mapToObj(index ->
-                        partition == ClusterSpec.ORDER ? OrderMembers.name(index) : Words.of(role) + "-" + index)
+                .mapToObj(
+                        index -> partition == ClusterSpec.ORDER ? orderMemberName(index) : Words.of(role) + "-" + index)
                 .filter(free -> !names.contains(free))
                 .findFirst()
                 .orElseThrow();
@@ -112,7 +112,7 @@ public final class FolderEdits {
         return kept;
     }
 
-    static ProcessSpec laidOut(String name, Role role, int partition, Address first, String zone) {
+    public static ProcessSpec laidOut(String name, Role role, int partition, Address first, String zone) {
         String host = first.host();
         int port = first.port();
         boolean gateway = role == Role.GATEWAY;
@@ -321,5 +321,9 @@ public final class FolderEdits {
                 }
             }
         }
+    }
+
+    public static String orderMemberName(int index) {
+        return Enrolment.ORDER_ROLE + "-" + index;
     }
 }

@@ -16,7 +16,7 @@ import kestrel.protocol.Rulebook;
  * The version in {@code cluster.toml}, which every release reads before it touches any data. It stands for all that the
  * folder holds, so it follows the active {@link Rulebook}: until an upgrade is finalized, the release before can still come back.
  */
-final class FolderVersion {
+public final class FolderVersion {
     static final int CURRENT = of(Rulebook.LATEST);
 
     private static final Pattern LINE = Pattern.compile("(?m)^[ \\t]*[\"']?version[\"']?[ \\t]*=[ \\t]*([1-9])\\b");
@@ -24,7 +24,7 @@ final class FolderVersion {
     private FolderVersion() {}
 
     /** Releases up to 0.4.0 had version 1. */
-    static int of(Rulebook rulebook) {
+    public static int of(Rulebook rulebook) {
         return Math.max(1, rulebook.ordinal() - Rulebook.V0_4.ordinal() + 1);
     }
 
@@ -41,7 +41,7 @@ final class FolderVersion {
      * Shuts out the releases that lack a rulebook, durably. One byte changes in place, so that the operator's comments stay, and processes
      * that start together need no lock.
      */
-    static void raise(Path file, Rulebook active) {
+    public static void raise(Path file, Rulebook active) {
         String current = String.valueOf(of(active));
         String goal = "set version = " + current + " in";
         try {

@@ -28,7 +28,7 @@ import kestrel.protocol.History;
 import kestrel.protocol.LaneRecord;
 import kestrel.protocol.SliceReader;
 import kestrel.protocol.Split;
-import kestrel.protocol.operate.SplitPartition;
+import kestrel.protocol.legacy.SplitPartition;
 import kestrel.replication.BatchCopies;
 import kestrel.replication.BatchReader;
 import kestrel.replication.FeedbackCursors;

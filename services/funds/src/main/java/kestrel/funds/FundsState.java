@@ -15,6 +15,7 @@ import kestrel.funds.changes.Recorder;
 import kestrel.funds.changes.Replayer;
 import kestrel.funds.fixstore.SessionStores;
 import kestrel.funds.legacy.RecentFills;
+import kestrel.funds.legacy.TimerSetters;
 import kestrel.funds.operations.Clearings;
 import kestrel.funds.operations.Decisions;
 import kestrel.funds.operations.Freezes;
@@ -103,6 +104,7 @@ public final class FundsState {
     public final RecentFills fills;
     public final CancelTimers timers;
     public final Fences fences;
+    public final TimerSetters earlierTimerSetters;
     public final KeyNumbers keyNumbers;
     public final SessionStores sessionStores;
     public final OrderCounts orderCounts;
@@ -163,6 +165,7 @@ public final class FundsState {
         fills = new RecentFills(memory);
         timers = new CancelTimers(memory);
         fences = new Fences(memory.addedIn(Rulebook.V0_3));
+        earlierTimerSetters = new TimerSetters(memory.addedIn(Rulebook.V0_3));
         keyNumbers = new KeyNumbers(memory.addedIn(Rulebook.V0_3));
         sessionStores = new SessionStores(memory, rules);
         expiries = new Deadlines(memory);

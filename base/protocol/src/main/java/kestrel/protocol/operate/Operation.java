@@ -8,6 +8,9 @@ import kestrel.protocol.Listing;
 import kestrel.protocol.Rulebook;
 import kestrel.protocol.Venue;
 import kestrel.protocol.ledger.PostingSink;
+import kestrel.protocol.legacy.EndOldCluster;
+import kestrel.protocol.legacy.SetPaused;
+import kestrel.protocol.legacy.SplitPartition;
 
 /**
  * An operator's action. Funds partition 0 decides it once, and logs it with the operator's key. The other partitions

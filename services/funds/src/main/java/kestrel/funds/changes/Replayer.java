@@ -240,7 +240,7 @@ public final class Replayer {
                 state.orderChanges.noteFill(count(), number(), number(), number() != 0, number(), number(), number());
             case TIMER_STARTED -> state.timers.start(number(), number(), number(), number());
             case TIMER_ADVANCED -> state.timers.advance(count(), number(), number(), number());
-            case TIMER_BOUND -> state.fences.bind(count(), number());
+            case TIMER_BOUND -> state.earlierTimerSetters.bind(count(), number());
             case FENCE_RAISED -> state.fences.raise(count(), number());
             case FENCE_LIFTED -> state.fences.lift(count());
             case KEY_NUMBERED -> state.keyNumbers.give(count(), number());

@@ -396,7 +396,7 @@ public final class DisconnectTimers {
             return;
         }
         if (isLive(row)) {
-            recorder.advanceTimer(row, 1, timers.timeoutMillis(row), state.fences.setterOf(row));
+            recorder.advanceTimer(row, 1, timers.timeoutMillis(row), state.earlierTimerSetters.setterOf(row));
         } else {
             recorder.stopTimer(row);
         }

@@ -20,20 +20,8 @@ public final class Fences {
     /** By the session's slot. */
     private final LongArray fences;
 
-    /** Up to release 0.5.0, by the timer's slot: the id of the session that set it, or zero. */
-    private final LongArray setters;
-
     public Fences(Memory memory) {
         fences = memory.newArray(FIRINGS + 1);
-        setters = memory.newArray();
-    }
-
-    public long setterOf(int timer) {
-        return setters.get(timer);
-    }
-
-    public void bind(int timer, long sessionId) {
-        setters.set(timer, sessionId);
     }
 
     boolean stops(int session, long account) {

@@ -1,4 +1,4 @@
-package kestrel.cli.warm;
+package kestrel.cli.warm.driver;
 
 import java.util.ArrayList;
 import java.util.List;

@@ -15,11 +15,11 @@ import kestrel.protocol.Words;
 /**
  * What a throwaway cluster is like, and what it does.
  *
- * @param rate messages a second of the {@link Drill}, or zero if the traffic comes from outside
- * @param cast the processes that a {@link WarmUpNode} plays. The director plays all others.
+ * @param rate messages a second of the driver's traffic, or zero if the traffic comes from outside
+ * @param hosted the processes that run inside real ones, each as a {@link WarmUpNode}. The driver runs all others
  */
-record Script(boolean tls, int partitions, long rate, Duration limit, List<String> cast) {
-    static final int ACCOUNTS = 4000;
+public record WarmUpPlan(boolean tls, int partitions, long rate, Duration limit, List<String> hosted) {
+    public static final int ACCOUNTS = 4000;
 
     private static final int PAIRS = 32;
     /** No multiple of the number of members, so that the breaks go round. */
@@ -30,8 +30,8 @@ record Script(boolean tls, int partitions, long rate, Duration limit, List<Strin
     /** Cold code on a busy host must not look dead or degraded. */
     private static final long PATIENCE_MILLIS = 5000;
 
-    static Script parse(List<String> arguments) {
-        return new Script(
+    public static WarmUpPlan parse(List<String> arguments) {
+        return new WarmUpPlan(
                 Boolean.parseBoolean(arguments.get(0)),
                 Integer.parseInt(arguments.get(1)),
                 Long.parseLong(arguments.get(2)),
@@ -41,17 +41,17 @@ record Script(boolean tls, int partitions, long rate, Duration limit, List<Strin
 
     List<String> arguments() {
         List<String> arguments = new ArrayList<>(List.of("" + tls, "" + partitions, "" + rate, "" + limit));
-        arguments.addAll(cast);
+        arguments.addAll(hosted);
         return arguments;
     }
 
-    Listing listing() {
+    public Listing listing() {
         int enough = Math.ceilDiv(count(Role.FUNDS), ClusterSpec.MEMBERS);
-        return ListingFiles.standard(PAIRS, Math.max(partitions, enough), 2 * plan().matching);
+        return ListingFiles.standard(PAIRS, Math.max(partitions, enough), 2 * cluster().matching);
     }
 
     /** Its memory stays with each stand-in's process, so caches are small. */
-    ClusterPlan plan() {
+    public ClusterPlan cluster() {
         ClusterPlan plan = new ClusterPlan(Layout.SMALL);
         plan.matching = Math.max(2, count(Role.MATCHING));
         plan.gateways = Math.max(1, count(Role.GATEWAY));
@@ -72,21 +72,19 @@ record Script(boolean tls, int partitions, long rate, Duration limit, List<Strin
         return plan;
     }
 
-    /** Members take turns. But one that is its group's only member in the cast leads most terms, since it follows in real life anyway. */
-    String leaderIn(int term, List<String> members) {
-        List<String> played = members.stream().filter(cast::contains).toList();
-        return played.size() == 1 && term % TERMS_PER_BREAK != 0
-                ? played.getFirst()
-                : members.get(term % members.size());
+    /** Members take turns. But one that is its group's only hosted member leads most terms, since it follows in real life anyway. */
+    public String leaderIn(int term, List<String> members) {
+        List<String> own = members.stream().filter(hosted::contains).toList();
+        return own.size() == 1 && term % TERMS_PER_BREAK != 0 ? own.getFirst() : members.get(term % members.size());
     }
 
-    /** The director has no APIs of its own. */
-    boolean hasApis() {
+    /** The driver has no APIs of its own. */
+    public boolean hasApis() {
         return count(Role.GATEWAY) > 0;
     }
 
     private int count(Role role) {
         return (int)
-                cast.stream().filter(name -> name.startsWith(Words.of(role))).count();
+                hosted.stream().filter(name -> name.startsWith(Words.of(role))).count();
     }
 }

@@ -1,14 +1,16 @@
-package kestrel.protocol.operate;
+package kestrel.protocol.legacy;
 
 import kestrel.protocol.Decoder;
 import kestrel.protocol.Encoder;
 import kestrel.protocol.Listing;
 import kestrel.protocol.Rulebook;
 import kestrel.protocol.Venue;
+import kestrel.protocol.operate.Declined;
+import kestrel.protocol.operate.Operation;
 
 /** Only the ledgers of release 0.6.0 have it: an operator's word that a restored venue's old cluster had been stopped. */
 public record EndOldCluster(boolean noticePosted) implements Operation {
-    static EndOldCluster read(Decoder in) {
+    public static EndOldCluster read(Decoder in) {
         return new EndOldCluster(in.flag());
     }
 

@@ -1,4 +1,4 @@
-package kestrel.cli.warm;
+package kestrel.cli.warm.driver;
 
 import java.util.ArrayList;
 import java.util.List;
@@ -7,6 +7,7 @@ import kestrel.bench.workload.Population;
 import kestrel.bench.workload.Traffic;
 import kestrel.bench.workload.TrafficPlan;
 import kestrel.bench.workload.Workload;
+import kestrel.cli.warm.WarmUpPlan;
 import kestrel.client.TransferBatch;
 import kestrel.protocol.Listing;
 import kestrel.protocol.funds.Call.Transfers.Row;
@@ -20,8 +21,9 @@ final class MixedDay {
     private Traffic next;
 
     MixedDay(Listing listing, long rate) {
-        // The last pair is left to the upheavals.
-        population = new Population(listing, Script.ACCOUNTS, listing.pairs().size() - 1);
+        // The last pair is left to {@link RareTraffic}.
+        population =
+                new Population(listing, WarmUpPlan.ACCOUNTS, listing.pairs().size() - 1);
         add(Workload.READS, rate * 7 / 10);
         add(Workload.LISTING, rate * 2 / 10);
         add(Workload.LAST_UNIT, rate / 10);
@@ -30,7 +32,7 @@ final class MixedDay {
 
     TransferBatch deposits() {
         List<Row> rows = new ArrayList<>();
-        for (long account = 1; account <= Script.ACCOUNTS; account++) {
+        for (long account = 1; account <= WarmUpPlan.ACCOUNTS; account++) {
             population.holdings(
                     account, Workload.LISTING, (holder, asset, units) -> rows.add(new Row(holder, asset, units)));
         }

@@ -1,4 +1,4 @@
-package kestrel.cli.warm;
+package kestrel.cli.warm.driver;
 
 import java.util.ArrayList;
 import java.util.List;
@@ -11,7 +11,7 @@ import kestrel.client.ReportListener;
 import kestrel.cluster.ClusterFolder;
 import kestrel.protocol.client.Accounts;
 
-/** Clients of a {@link Drill} that keep resuming from a slightly old cursor. A gateway first needs that code when its neighbour fails. */
+/** Clients of a {@link WarmUpTraffic} that keep resuming from a slightly old cursor. A gateway first needs that code when its neighbour fails. */
 final class ResumingClients {
     private static final long AWAY_NANOS = 10_000_000;
     /** One has missed a few entries each time, and the other many. */
@@ -26,7 +26,7 @@ final class ResumingClients {
             return true;
         }
 
-        // A throwaway cluster keeps next to nothing of its logs, and the drill can do without these clients.
+        // A throwaway cluster keeps next to nothing of its logs, and the traffic can do without these clients.
         @Override
         public void onFailure(ClientException failure) {}
     };

@@ -1,9 +1,10 @@
-package kestrel.cli.warm;
+package kestrel.cli.warm.driver;
 
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import kestrel.bench.workload.Message;
+import kestrel.cli.warm.WarmUpPlan;
 import kestrel.client.Client;
 import kestrel.client.ClientGroup;
 import kestrel.client.Report;
@@ -18,7 +19,7 @@ import kestrel.runtime.EventLoop;
 import org.jspecify.annotations.Nullable;
 
 /** The clients and the operator of a throwaway cluster. It sends no faster than it is answered. */
-final class Drill implements Agent {
+final class WarmUpTraffic implements Agent {
     private static final int MAX_OUTSTANDING = 1000;
     private static final long MAX_BEHIND_NANOS = 5_000_000;
 
@@ -31,34 +32,34 @@ final class Drill implements Agent {
     private final List<Client> clients = new ArrayList<>();
     private final Inspector inspector;
     private final MixedDay day;
-    private final RareTraffic upheavals;
+    private final RareTraffic rare;
     private final @Nullable ResumingClients resuming;
     private final Message message = new Message();
     private final CompletableFuture<?> funded;
     private final long lastOwnAccount;
-    private @Nullable ApiDrill apis;
+    private @Nullable ApiTraffic apis;
     private long startNanos;
     private long burstAt = Long.MIN_VALUE;
     private long results;
 
-    Drill(EventLoop platform, ClusterFolder folder, Listing listing, Script script) {
-        day = new MixedDay(listing, script.rate());
+    WarmUpTraffic(EventLoop platform, ClusterFolder folder, Listing listing, WarmUpPlan plan) {
+        day = new MixedDay(listing, plan.rate());
         group = new ClientGroup(platform);
         inspector = new Inspector(platform, folder.spec());
-        lastOwnAccount = script.hasApis() ? ApiDrill.FIRST_ACCOUNT - 1 : Long.MAX_VALUE;
+        lastOwnAccount = plan.hasApis() ? ApiTraffic.FIRST_ACCOUNT - 1 : Long.MAX_VALUE;
         int count = 2 * folder.gateways().size();
         for (int i = 0; i < count; i++) {
             var options = folder.clientOptions(folder.operator(), i)
                     .accounts(new Accounts(List.of(new Accounts.Slice(1, lastOwnAccount, count, i))));
             clients.add(group.add(options, this::onReport));
         }
-        upheavals = new RareTraffic(listing.pairs().getLast(), clients);
-        resuming = script.hasApis() ? new ResumingClients(group, folder) : null;
+        rare = new RareTraffic(listing.pairs().getLast(), clients);
+        resuming = plan.hasApis() ? new ResumingClients(group, folder) : null;
         Client first = clients.getFirst();
         funded = first.whenReady()
                 .thenCompose(_ -> first.transfer(day.deposits(), _ -> {}))
-                .thenCompose(_ -> first.transfer(upheavals.deposits(), _ -> {}))
-                .thenRun(() -> apis = script.hasApis() ? new ApiDrill(platform, folder, listing, first) : null);
+                .thenCompose(_ -> first.transfer(rare.deposits(), _ -> {}))
+                .thenRun(() -> apis = plan.hasApis() ? new ApiTraffic(platform, folder, listing, first) : null);
     }
 
     long results() {
@@ -84,7 +85,7 @@ final class Drill implements Agent {
     }
 
     private long send(long nowNanos) {
-        upheavals.step(nowNanos);
+        rare.step(nowNanos);
         if (resuming != null) {
             resuming.step(nowNanos);
         }

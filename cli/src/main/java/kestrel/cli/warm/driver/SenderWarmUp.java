@@ -1,4 +1,4 @@
-package kestrel.cli.warm;
+package kestrel.cli.warm.driver;
 
 import java.nio.file.Path;
 import java.time.Duration;
@@ -10,6 +10,9 @@ import kestrel.bench.Target;
 import kestrel.bench.workload.Message;
 import kestrel.cli.input.OrderRow;
 import kestrel.cli.send.FileRun;
+import kestrel.cli.warm.Compilers;
+import kestrel.cli.warm.WarmUp;
+import kestrel.cli.warm.WarmUpPlan;
 import kestrel.client.BlockingClient;
 import kestrel.cluster.Cluster;
 import kestrel.cluster.ClusterFolder;
@@ -39,7 +42,7 @@ public final class SenderWarmUp {
             Progress.say("warming up the senders");
             try (Cluster cluster = new Cluster(folder)) {
                 Target target = new Target(cluster);
-                Settings small = settings.scaledDown(Script.ACCOUNTS, RATE);
+                Settings small = settings.scaledDown(WarmUpPlan.ACCOUNTS, RATE);
                 untilCompiled(() -> Bench.rehearse(target, small, RUN));
             }
         });

@@ -1,8 +1,7 @@
-package kestrel.cli.warm;
+package kestrel.cli.warm.driver;
 
 import java.io.IOException;
 import java.io.OutputStream;
-import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -12,8 +11,12 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import kestrel.cli.warm.Compilers;
+import kestrel.cli.warm.WarmUp;
+import kestrel.cli.warm.WarmUpCluster;
+import kestrel.cli.warm.WarmUpNode;
+import kestrel.cli.warm.WarmUpPlan;
 import kestrel.cluster.ClusterFolder;
-import kestrel.cluster.CommandException;
 import kestrel.cluster.LocalProcesses;
 import kestrel.pipeline.spec.ClusterSpec;
 import kestrel.protocol.Listing;
@@ -23,7 +26,7 @@ import kestrel.runtime.Wait;
 
 /**
  * The JVM of a {@link WarmUpCluster}. It plays the processes that nobody else does, and sends traffic and passes the lead
- * round until the cast's compilers are quiet. It deletes the folder and ends then, or when its standard input closes.
+ * round until the real processes' compilers are quiet. It deletes the folder and ends then, or when its standard input closes.
  */
 public final class WarmUpDriver {
     /** For which each member leads. */
@@ -33,7 +36,7 @@ public final class WarmUpDriver {
 
     private static final Duration LEAVING = Duration.ofSeconds(2);
 
-    private final Script script;
+    private final WarmUpPlan plan;
     private final Listing listing;
     private final ClusterFolder folder;
     private final LocalProcesses processes;
@@ -41,11 +44,11 @@ public final class WarmUpDriver {
     private final Map<String, Compilers> compilers = new HashMap<>();
     private final CompletableFuture<?> dismissed = CompletableFuture.runAsync(WarmUpDriver::awaitEndOfInput);
 
-    private WarmUpDriver(Path path, Script script) throws IOException {
-        this.script = script;
-        listing = script.listing();
-        Files.createFile(sign(path));
-        folder = ClusterFolder.create(path, script.plan(), listing);
+    private WarmUpDriver(Path path, WarmUpPlan plan) throws IOException {
+        this.plan = plan;
+        listing = plan.listing();
+        Files.createFile(WarmUpCluster.runningMark(path));
+        folder = ClusterFolder.create(path, plan.cluster(), listing);
         processes = new LocalProcesses(folder);
     }
 
@@ -53,63 +56,50 @@ public final class WarmUpDriver {
         long startNanos = System.nanoTime();
         Locale.setDefault(Locale.ROOT);
         Path path = Path.of(args[0]);
-        Script script = Script.parse(List.of(args).subList(1, args.length));
+        WarmUpPlan plan = WarmUpPlan.parse(List.of(args).subList(1, args.length));
         try {
-            WarmUpDriver director = new WarmUpDriver(path, script);
-            Runtime.getRuntime().addShutdownHook(new Thread(director::clearUp));
-            director.run(startNanos + script.limit().toNanos());
+            WarmUpDriver driver = new WarmUpDriver(path, plan);
+            Runtime.getRuntime().addShutdownHook(new Thread(driver::clearUp));
+            driver.run(startNanos + plan.limit().toNanos());
         } catch (IOException | RuntimeException e) {
             WarmUp.failed(e);
         }
         System.exit(0);
     }
 
-    /** A file that exists for as long as the cast is needed. */
-    static Path sign(Path throwaway) {
-        return throwaway.resolve("playing");
-    }
-
-    static void discard(Path throwaway) {
-        try {
-            ClusterFolder.deleteTree(throwaway);
-        } catch (CommandException | UncheckedIOException _) {
-            // It is gone, or something still writes to it.
-        }
-    }
-
     private void run(long endNanos) {
         folder.names().stream()
-                .filter(name -> !script.cast().contains(name))
+                .filter(name -> !plan.hosted().contains(name))
                 .forEach(name -> loops.add(WarmUpNode.start(folder, name)));
-        if (script.rate() == 0) {
-            Wait.until(script.limit(), dismissed::isDone);
+        if (plan.rate() == 0) {
+            Wait.until(plan.limit(), dismissed::isDone);
             return;
         }
-        CompletableFuture<Drill> made = new CompletableFuture<>();
+        CompletableFuture<WarmUpTraffic> made = new CompletableFuture<>();
         LoopThread loop = LoopThread.start("drill", EventLoop.Options.defaults().withNotes(_ -> {}), platform -> {
-            made.complete(new Drill(platform, folder, listing, script));
+            made.complete(new WarmUpTraffic(platform, folder, listing, plan));
             return made.join();
         });
         loops.add(loop);
-        Drill drill = made.join();
+        WarmUpTraffic traffic = made.join();
         for (int term = 0; !Wait.until(TERM, dismissed::isDone) && System.nanoTime() - endNanos < 0; term++) {
-            long results = loop.call(drill::results);
-            if (term % ClusterSpec.MEMBERS == 0 && isCastQuiet() && results >= LEAST_RESULTS) {
+            long results = loop.call(traffic::results);
+            if (term % ClusterSpec.MEMBERS == 0 && areHostedQuiet() && results >= LEAST_RESULTS) {
                 return;
             }
             if (results > 0) {
                 for (int group : folder.spec().groups()) {
                     List<String> members = folder.spec().members(group);
-                    String leader = script.leaderIn(term, members);
-                    loop.post(() -> drill.handOverTo(leader, members));
+                    String leader = plan.leaderIn(term, members);
+                    loop.post(() -> traffic.handOverTo(leader, members));
                 }
             }
         }
     }
 
-    private boolean isCastQuiet() {
+    private boolean areHostedQuiet() {
         boolean quiet = true;
-        for (String name : script.cast()) {
+        for (String name : plan.hosted()) {
             processes.pid(name).ifPresent(pid -> compilers.computeIfAbsent(name, _ -> Compilers.of(pid)));
             Compilers its = compilers.get(name);
             quiet &= its != null && its.activity(System.nanoTime()) == Compilers.Activity.QUIET;
@@ -118,12 +108,12 @@ public final class WarmUpDriver {
     }
 
     private void clearUp() {
-        var _ = sign(folder.path()).toFile().delete();
+        var _ = WarmUpCluster.runningMark(folder.path()).toFile().delete();
         try {
             loops.reversed().forEach(LoopThread::close);
         } finally {
-            Wait.until(LEAVING, () -> processes.running(script.cast()).isEmpty());
-            discard(folder.path());
+            Wait.until(LEAVING, () -> processes.running(plan.hosted()).isEmpty());
+            WarmUpCluster.discard(folder.path());
         }
     }
 

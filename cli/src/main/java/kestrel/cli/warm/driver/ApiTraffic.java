@@ -1,4 +1,4 @@
-package kestrel.cli.warm;
+package kestrel.cli.warm.driver;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -8,6 +8,7 @@ import kestrel.bench.api.ApiEndpoints;
 import kestrel.bench.api.ApiKind;
 import kestrel.bench.api.ClientContext;
 import kestrel.bench.workload.Message;
+import kestrel.cli.warm.WarmUpPlan;
 import kestrel.client.Client;
 import kestrel.client.Event;
 import kestrel.client.Report;
@@ -17,10 +18,10 @@ import kestrel.protocol.Listing;
 import kestrel.protocol.client.Accounts;
 import kestrel.runtime.EventLoop;
 
-/** The part of a {@link Drill} that goes through FIX, WebSocket and HTTP. Each has a client on every gateway. */
-final class ApiDrill {
+/** The part of a {@link WarmUpTraffic} that goes through FIX, WebSocket and HTTP. Each has a client on every gateway. */
+final class ApiTraffic {
     /** The accounts from here on are the APIs'. They get a market maker each. */
-    static final long FIRST_ACCOUNT = Script.ACCOUNTS * 7 / 10 + 1;
+    static final long FIRST_ACCOUNT = WarmUpPlan.ACCOUNTS * 7 / 10 + 1;
 
     private static final List<ApiKind> APIS = List.of(ApiKind.FIX, ApiKind.WEBSOCKET, ApiKind.HTTP);
     private static final int MAX_OUTSTANDING = 200;
@@ -46,10 +47,10 @@ final class ApiDrill {
     }
 
     /** @param reader reads balances for the APIs that have no message for it */
-    ApiDrill(EventLoop loop, ClusterFolder folder, Listing listing, Client reader) {
+    ApiTraffic(EventLoop loop, ClusterFolder folder, Listing listing, Client reader) {
         ApiEndpoints endpoints = new ApiEndpoints(ApiKind.ALL, folder, folder.members(Role.GATEWAY), listing);
         int gateways = folder.gateways().size();
-        accountsEach = Math.ceilDiv(Script.ACCOUNTS - FIRST_ACCOUNT + 1, APIS.size() * gateways);
+        accountsEach = Math.ceilDiv(WarmUpPlan.ACCOUNTS - FIRST_ACCOUNT + 1, APIS.size() * gateways);
         for (int i = 0; i < APIS.size() * gateways; i++) {
             int number = i;
             long first = FIRST_ACCOUNT + i * accountsEach;
@@ -60,7 +61,7 @@ final class ApiDrill {
         }
     }
 
-    /** An API that is behind misses the message, so that it does not hold up the rest of the drill. */
+    /** An API that is behind misses the message, so that it does not hold up the rest of the traffic. */
     void send(Message message) {
         Trader trader = traders.get((int) ((message.request.account - FIRST_ACCOUNT) / accountsEach));
         if (trader.room <= 0 || !trader.client.whenReady().isDone()) {

@@ -1,14 +1,16 @@
-package kestrel.protocol.operate;
+package kestrel.protocol.legacy;
 
 import kestrel.protocol.Decoder;
 import kestrel.protocol.Encoder;
 import kestrel.protocol.Listing;
 import kestrel.protocol.Venue;
+import kestrel.protocol.operate.Declined;
+import kestrel.protocol.operate.Operation;
 
 /** In older ledgers: began or ended the pause in which releases up to 0.3.0 added a funds partition. */
 public record SetPaused(boolean paused) implements Operation {
 
-    static SetPaused read(Decoder in) {
+    public static SetPaused read(Decoder in) {
         return new SetPaused(in.flag());
     }
 

@@ -10,22 +10,21 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
 @Timeout(180)
-class ApiDrillTest {
+class ApiTrafficTest {
     private static final Duration PATIENCE = Duration.ofSeconds(60);
     private static final List<String> API_THREADS = List.of("fix-0", "http-0");
 
-    /** An API starts its threads only for a connection, and the drill connects once its accounts are funded. */
+    /** An API starts its threads only for a connection, and the traffic connects once its accounts are funded. */
     @Test
     void aGatewaysStandInServesEveryApiAndLeavesNoThreadBehind() {
-        CompletableFuture<?> played;
+        CompletableFuture<?> own;
         try (WarmUpCluster throwaway =
-                new WarmUpCluster(new Script(false, 1, 2000, PATIENCE, List.of("gateway-0")), false)) {
-            played = CompletableFuture.runAsync(
-                    () -> WarmUpNode.play(throwaway.part("gateway-0"), () -> false, _ -> {}));
+                new WarmUpCluster(new WarmUpPlan(false, 1, 2000, PATIENCE, List.of("gateway-0")), false)) {
+            own = CompletableFuture.runAsync(() -> WarmUpNode.play(throwaway.part("gateway-0"), () -> false, _ -> {}));
             assertThat(Wait.until(PATIENCE, () -> threads().containsAll(API_THREADS)))
                     .isTrue();
         }
-        played.join();
+        own.join();
         assertThat(threads()).doesNotContainAnyElementsOf(API_THREADS).doesNotContain("api-accepts", "stand-in");
     }
 

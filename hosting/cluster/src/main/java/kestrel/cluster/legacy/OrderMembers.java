@@ -1,30 +1,26 @@
-package kestrel.cluster;
+package kestrel.cluster.legacy;
 
 import java.util.ArrayList;
 import java.util.IntSummaryStatistics;
 import java.util.List;
+import kestrel.cluster.FolderEdits;
 import kestrel.pipeline.spec.ClusterSpec;
 import kestrel.pipeline.spec.ProcessSpec;
 import kestrel.pipeline.spec.Role;
 import kestrel.platform.Address;
-import kestrel.protocol.Enrolment;
 
 /** Gives an order log to a cluster file that has several partitions and names none, as those of releases up to 0.6.0 do. */
-final class OrderMembers {
+public final class OrderMembers {
     private static final int PORTS = 2 * ClusterSpec.MEMBERS;
     private static final int FIRST_UNPRIVILEGED_PORT = 1024;
 
     private OrderMembers() {}
 
-    static String name(int index) {
-        return Enrolment.ORDER_ROLE + "-" + index;
-    }
-
     /**
      * The members run beside those of partition 0. Every host must come to the same addresses by itself, so they take the ports below
      * the cluster's first: processes that were added later took those above its last.
      */
-    static List<ProcessSpec> addIfMissing(List<ProcessSpec> processes) {
+    public static List<ProcessSpec> addIfMissing(List<ProcessSpec> processes) {
         if (processes.stream().anyMatch(ProcessSpec::keepsOrderLog)
                 || processes.stream().allMatch(process -> process.partition() == 0)) {
             return processes;
@@ -41,7 +37,7 @@ final class OrderMembers {
         for (int i = 0; i < first.size(); i++) {
             ProcessSpec neighbour = first.get(i);
             all.add(FolderEdits.laidOut(
-                    name(i),
+                    FolderEdits.orderMemberName(i),
                     Role.FUNDS,
                     ClusterSpec.ORDER,
                     new Address(neighbour.address().host(), port + 2 * i),

@@ -1,7 +1,14 @@
-package kestrel.cluster;
+package kestrel.cluster.legacy;
 
 import java.nio.file.Path;
 import java.util.List;
+import kestrel.cluster.Cluster;
+import kestrel.cluster.ClusterFile;
+import kestrel.cluster.ClusterFolder;
+import kestrel.cluster.CommandException;
+import kestrel.cluster.DrillMark;
+import kestrel.cluster.FolderVersion;
+import kestrel.cluster.ProcessState;
 import kestrel.pipeline.health.ProcessStatus;
 import kestrel.pipeline.spec.ClusterSpec;
 import kestrel.protocol.Rulebook;

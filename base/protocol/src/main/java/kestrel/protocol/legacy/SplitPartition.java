@@ -1,14 +1,16 @@
-package kestrel.protocol.operate;
+package kestrel.protocol.legacy;
 
 import kestrel.protocol.Decoder;
 import kestrel.protocol.Encoder;
 import kestrel.protocol.Listing;
 import kestrel.protocol.Venue;
+import kestrel.protocol.operate.Declined;
+import kestrel.protocol.operate.Operation;
 
 /** In older ledgers: how releases up to 0.3.0 gave every other account of a funds partition to a new one. */
 public record SplitPartition(int from, int added) implements Operation {
 
-    static SplitPartition read(Decoder in) {
+    public static SplitPartition read(Decoder in) {
         return new SplitPartition(in.count(), in.count());
     }
 

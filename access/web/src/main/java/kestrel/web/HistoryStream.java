@@ -1,6 +1,5 @@
 package kestrel.web;
 
-import io.netty.buffer.ByteBuf;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
@@ -78,11 +77,6 @@ final class HistoryStream<T> implements WebSocket.Stream {
                     * (names.isEmpty() ? markets.listing().pairs().size() : names.size());
             WebSocket.open(exchange, bytes, null, socket -> new HistoryStream<>(socket, topic, names));
         }
-    }
-
-    @Override
-    public void onMessage(ByteBuf message) {
-        throw HttpError.malformed("this stream takes no messages");
     }
 
     @Override

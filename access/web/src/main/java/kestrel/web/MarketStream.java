@@ -1,6 +1,5 @@
 package kestrel.web;
 
-import io.netty.buffer.ByteBuf;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -98,11 +97,6 @@ final class MarketStream implements WebSocket.Stream {
             throw HttpError.malformed("a stream takes at most " + Limits.MARKET_PAIRS + " pairs");
         }
         return pairs;
-    }
-
-    @Override
-    public void onMessage(ByteBuf message) {
-        throw HttpError.malformed("this stream takes no messages");
     }
 
     /** Silence would look like a quiet market. */

@@ -1,6 +1,5 @@
 package kestrel.web;
 
-import io.netty.buffer.ByteBuf;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import kestrel.protocol.Reason;
@@ -34,11 +33,6 @@ final class PostTradeStream implements WebSocket.Stream {
         fields.check(0, PARAMETERS);
         SignedCursor from = exchange.connection.thread.ledger.bookmark(fields, Field.CURSOR, exchange.markets());
         WebSocket.open(exchange, 0, null, socket -> new PostTradeStream(socket, from));
-    }
-
-    @Override
-    public void onMessage(ByteBuf message) {
-        throw HttpError.malformed("this stream takes no messages");
     }
 
     /** A page can have megabytes. */

@@ -42,7 +42,10 @@ import org.jspecify.annotations.Nullable;
 final class WebSocket extends ChannelInboundHandlerAdapter implements ThreadContext.Watched {
     /** What is served over it. */
     interface Stream {
-        void onMessage(ByteBuf message);
+        /** Most streams only send. */
+        default void onMessage(ByteBuf message) {
+            throw HttpError.malformed("this stream takes no messages");
+        }
 
         /** Whether a long message goes in fragments, with pings between them, so that a slow reader is not taken for dead. */
         default boolean splitsLongMessages() {

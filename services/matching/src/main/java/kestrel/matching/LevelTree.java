@@ -7,7 +7,7 @@ import kestrel.state.LongArray;
 import kestrel.state.RecordTable;
 
 /** Keeps each ladder's nodes in order of rank, as an AVL tree. It has two fields of each node, and one of each ladder. */
-final class LevelTree {
+final class LevelTree extends AvlTree {
     static final int CHILDREN = 2;
     static final int HEIGHT = 3;
     static final int ROOT = 0;
@@ -133,22 +133,8 @@ final class LevelTree {
                 : join(node, left, right, Math.max(leftHeight, rightHeight));
     }
 
-    private int rotate(int node, int left, int right, boolean leftIsTaller) {
-        if (leftIsTaller) {
-            int outer = left(left);
-            int inner = right(left);
-            return height(outer) >= height(inner)
-                    ? join(left, outer, join(node, inner, right))
-                    : join(inner, join(left, outer, left(inner)), join(node, right(inner), right));
-        }
-        int outer = right(right);
-        int inner = left(right);
-        return height(outer) >= height(inner)
-                ? join(right, join(node, left, inner), outer)
-                : join(inner, join(node, left, left(inner)), join(right, right(inner), outer));
-    }
-
-    private int join(int node, int left, int right) {
+    @Override
+    int join(int node, int left, int right) {
         return join(node, left, right, Math.max(height(left), height(right)));
     }
 
@@ -175,16 +161,18 @@ final class LevelTree {
         return (int) ladders.get(ladder, ROOT);
     }
 
-    private int left(int node) {
+    @Override
+    int left(int node) {
         return IntPair.high(nodes.get(node, CHILDREN));
     }
 
-    private int right(int node) {
+    @Override
+    int right(int node) {
         return IntPair.low(nodes.get(node, CHILDREN));
     }
 
-    /** Zero for {@code NONE}, whose slot is never written. */
-    private int height(int node) {
+    @Override
+    int height(int node) {
         return (int) nodes.get(node, HEIGHT);
     }
 }

@@ -17,7 +17,7 @@ import kestrel.state.Memory;
  * stops from some age on. Each side of a pair is an AVL tree by age, in which that is a few whole subtrees. A node knows its subtree's
  * shortest trails, and so its lowest rank under a new mark, which its children are told only when they are next visited.
  */
-final class TrailingStops {
+final class TrailingStops extends AvlTree {
     /** The mark and the rank of a stop whose pair has yet to trade, and the trail of a kind that a stop does not have. */
     static final long NEVER = Long.MAX_VALUE;
 
@@ -190,27 +190,17 @@ final class TrailingStops {
 
     /** As {@link #join}, for subtrees whose heights may differ by two. */
     private int balance(int node, int left, int right) {
-        if (height(left) > height(right) + 1) {
-            passMarkDown(left);
-            int inner = right(left);
-            if (height(inner) <= height(left(left))) {
-                return join(left, left(left), join(node, inner, right));
-            }
-            passMarkDown(inner);
-            return join(inner, join(left, left(left), left(inner)), join(node, right(inner), right));
-        } else if (height(right) > height(left) + 1) {
-            passMarkDown(right);
-            int inner = left(right);
-            if (height(inner) <= height(right(right))) {
-                return join(right, join(node, left, inner), right(right));
-            }
-            passMarkDown(inner);
-            return join(inner, join(node, left, left(inner)), join(right, right(inner), right(right)));
-        }
-        return join(node, left, right);
+        int lean = height(left) - height(right);
+        return Math.abs(lean) > 1 ? rotate(node, left, right, lean > 0) : join(node, left, right);
     }
 
-    private int join(int node, int left, int right) {
+    @Override
+    void beforeDetaching(int node) {
+        passMarkDown(node);
+    }
+
+    @Override
+    int join(int node, int left, int right) {
         nodes.set(node, CHILDREN, IntPair.of(left, right));
         nodes.set(node, HEIGHT, 1L + Math.max(height(left), height(right)));
         nodes.set(node, LEAST_TICKS, least(node, LEAST_TICKS, nodes.get(node, TICKS)));
@@ -236,16 +226,18 @@ final class TrailingStops {
         return (int) ladders.get(ladder, ROOT);
     }
 
-    private int left(int node) {
+    @Override
+    int left(int node) {
         return IntPair.high(nodes.get(node, CHILDREN));
     }
 
-    private int right(int node) {
+    @Override
+    int right(int node) {
         return IntPair.low(nodes.get(node, CHILDREN));
     }
 
-    /** Zero for {@code NONE}, whose row is never written. */
-    private int height(int node) {
+    @Override
+    int height(int node) {
         return (int) nodes.get(node, HEIGHT);
     }
 }

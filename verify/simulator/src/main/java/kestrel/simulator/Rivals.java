@@ -315,21 +315,15 @@ public final class Rivals {
     }
 
     private <T> T answer(Supplier<CompletableFuture<T>> question) {
-        long deadline = world.nanos() + PATIENCE.toNanos();
-        CompletableFuture<T> asked;
-        do {
-            asked = question.get();
-            await("an answer", asked::isDone);
-        } while (asked.isCompletedExceptionally() && world.nanos() < deadline);
-        return asked.join();
+        return waits().answer(question);
     }
 
     private void await(String goal, BooleanSupplier isReached) {
-        long deadline = world.nanos() + PATIENCE.toNanos();
-        do {
-            require(world.nanos() <= deadline, "no progress: waited in vain for " + goal);
-            runFor(GLANCE);
-        } while (!isReached.getAsBoolean());
+        waits().await(goal, isReached);
+    }
+
+    private Waits waits() {
+        return new Waits(world, PATIENCE, () -> runFor(GLANCE), () -> "");
     }
 
     void runFor(Duration time) {

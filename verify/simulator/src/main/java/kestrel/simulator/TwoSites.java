@@ -325,23 +325,15 @@ public final class TwoSites {
     }
 
     <T> T answer(Supplier<CompletableFuture<T>> question) {
-        long deadline = world.nanos() + PATIENCE.toNanos();
-        CompletableFuture<T> asked;
-        do {
-            asked = question.get();
-            await("an answer", asked::isDone);
-        } while (asked.isCompletedExceptionally() && world.nanos() < deadline);
-        return asked.join();
+        return waits().answer(question);
     }
 
     void await(String goal, BooleanSupplier isReached) {
-        long deadline = world.nanos() + PATIENCE.toNanos();
-        do {
-            if (world.nanos() > deadline) {
-                throw new Failure("no progress: waited in vain for " + goal + first.describe() + standby.describe());
-            }
-            runFor(GLANCE);
-        } while (!isReached.getAsBoolean());
+        waits().await(goal, isReached);
+    }
+
+    private Waits waits() {
+        return new Waits(world, PATIENCE, () -> runFor(GLANCE), () -> first.describe() + standby.describe());
     }
 
     void runFor(Duration time) {

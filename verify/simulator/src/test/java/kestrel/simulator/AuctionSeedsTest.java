@@ -2,10 +2,8 @@ package kestrel.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.List;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.stream.LongStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
@@ -23,15 +21,7 @@ class AuctionSeedsTest {
                     uncrosses.addAndGet(line.contains("kind=UNCROSS") && !line.contains("volume=0") ? 1 : 0);
                 },
                 true);
-        List<Result> results = LongStream.rangeClosed(1, RUNS)
-                .parallel()
-                .mapToObj(seed -> Run.with(Set.of(Feature.AUCTIONS), seed, 0, false, trace))
-                .toList();
-
-        assertThat(results).allSatisfy(result -> assertThat(result.failure()).isEmpty());
-        assertThat(results)
-                .filteredOn(result -> result.ending() == Result.Ending.CHECKED)
-                .hasSizeGreaterThan(RUNS / 2);
+        Seeds.requirePassing(RUNS, _ -> Set.of(Feature.AUCTIONS), trace);
         assertThat(trips).hasValueGreaterThan(RUNS);
         assertThat(uncrosses).hasValueGreaterThan(RUNS);
     }

@@ -19,20 +19,8 @@ class QuoteSeedsTest {
     void theCheckerPassesRunsWithQuotesWhoseProtectionTrips() {
         AtomicLong trips = new AtomicLong();
         Run.Trace trace = new Run.Trace(line -> trips.addAndGet(line.contains("< pulled") ? 1 : 0), true);
-        List<Result> results = LongStream.rangeClosed(1, RUNS)
-                .parallel()
-                .mapToObj(seed -> Run.with(
-                        seed % 3 == 0 ? Set.of(Feature.QUOTES, Feature.AUCTIONS) : Set.of(Feature.QUOTES),
-                        seed,
-                        0,
-                        false,
-                        trace))
-                .toList();
-
-        assertThat(results).allSatisfy(result -> assertThat(result.failure()).isEmpty());
-        assertThat(results)
-                .filteredOn(result -> result.ending() == Result.Ending.CHECKED)
-                .hasSizeGreaterThan(RUNS / 2);
+        Seeds.requirePassing(
+                RUNS, seed -> seed % 3 == 0 ? Set.of(Feature.QUOTES, Feature.AUCTIONS) : Set.of(Feature.QUOTES), trace);
         assertThat(trips).hasValueGreaterThan(RUNS);
     }
 

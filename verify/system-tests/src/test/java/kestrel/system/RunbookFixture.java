@@ -13,7 +13,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** The manual's runbooks, scaled down, on real processes. */
 @Timeout(900)
-abstract class RunbookFixture {
+public abstract class RunbookFixture {
     static final String SHAPE = " --shards 2 --matching 2";
 
     static final String TRAFFIC = " --accounts 1000 --rate 1000 --warmup 0.5";
@@ -22,7 +22,7 @@ abstract class RunbookFixture {
             "time_us,account,action,client_order_id,pair,side,type,tif,price,quantity,target_client_order_id\n";
 
     @TempDir
-    Path files = Path.of("");
+    protected Path files = Path.of("");
 
     private final List<Path> clusters = new ArrayList<>();
 
@@ -31,7 +31,7 @@ abstract class RunbookFixture {
         clusters.stream().filter(ClusterFolder::exists).forEach(dir -> Invocation.ofLine("down --dir " + dir));
     }
 
-    Path folder(String name) {
+    protected Path folder(String name) {
         clusters.add(files.resolve(name));
         return clusters.getLast();
     }
@@ -49,7 +49,7 @@ abstract class RunbookFixture {
                 + Files.writeString(files.resolve("deposit.csv"), "account,asset,amount\n" + rows + "\n"));
     }
 
-    void send(Path dir, String rows) throws IOException {
+    protected void send(Path dir, String rows) throws IOException {
         succeed("send --dir " + dir + " --file " + Files.writeString(files.resolve("orders.csv"), ORDERS + rows));
     }
 

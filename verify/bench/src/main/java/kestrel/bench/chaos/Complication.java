@@ -22,45 +22,45 @@ enum Complication implements Scenario {
     /** The first leader's link is slow for half of each second. */
     FLAPPING_LINK {
         @Override
-        void strike(Stage stage, DegradationInjector ward, Scale scale) {
-            String patient = FaultTarget.FUNDS_LEADER.choose(stage);
+        void strike(Stage stage, DegradationInjector injector, Scale scale) {
+            String target = FaultTarget.FUNDS_LEADER.choose(stage);
             for (long left = FLAPS_PER_SECOND_OF_OUTAGE
                             * Math.max(1, scale.outage().toSeconds());
                     left > 0;
                     left--) {
-                ward.inflict(DegradationKind.SLOW_LINK, patient);
+                injector.inflict(DegradationKind.SLOW_LINK, target);
                 stage.run.pass(HALF_FLAP);
-                ward.relent();
+                injector.relent();
                 stage.run.pass(HALF_FLAP);
             }
-            ward.awaitOtherLeader(List.of(patient));
+            injector.awaitOtherLeader(List.of(target));
         }
     },
     /** The leader's link is slow, and a follower is cut from the gateways. */
     TWO_SICK {
         @Override
-        void strike(Stage stage, DegradationInjector ward, Scale scale) {
+        void strike(Stage stage, DegradationInjector injector, Scale scale) {
             List<String> two = Victim.TWO_FUNDS.choose(stage).processes();
-            ward.inflict(DegradationKind.CUT_FROM_GATEWAYS, two.getLast());
-            ward.inflict(DegradationKind.SLOW_LINK, two.getFirst());
-            ward.awaitOtherLeader(two);
-            ward.awaitService();
+            injector.inflict(DegradationKind.CUT_FROM_GATEWAYS, two.getLast());
+            injector.inflict(DegradationKind.SLOW_LINK, two.getFirst());
+            injector.awaitOtherLeader(two);
+            injector.awaitService();
         }
     },
     /** Every member's link is slow. */
     ALL_SLOW {
         @Override
-        void strike(Stage stage, DegradationInjector ward, Scale scale) {
-            stage.processes(Role.FUNDS).forEach(member -> ward.inflict(DegradationKind.SLOW_LINK, member));
-            ward.awaitService();
+        void strike(Stage stage, DegradationInjector injector, Scale scale) {
+            stage.processes(Role.FUNDS).forEach(member -> injector.inflict(DegradationKind.SLOW_LINK, member));
+            injector.awaitService();
         }
     },
     /** The disks of both twins of a shard are full, so orders must be refused. */
     FULL_TWINS {
         @Override
-        void strike(Stage stage, DegradationInjector ward, Scale scale) {
+        void strike(Stage stage, DegradationInjector injector, Scale scale) {
             long refusals = stage.run.load().refusals();
-            Victim.TWINS.choose(stage).processes().forEach(twin -> ward.inflict(DegradationKind.FULL_DISK, twin));
+            Victim.TWINS.choose(stage).processes().forEach(twin -> injector.inflict(DegradationKind.FULL_DISK, twin));
             stage.expect("refusals for lack of disk", () -> stage.run.load().refusals() > refusals);
         }
     },
@@ -72,7 +72,7 @@ enum Complication implements Scenario {
         }
 
         @Override
-        void strike(Stage stage, DegradationInjector ward, Scale scale) {
+        void strike(Stage stage, DegradationInjector injector, Scale scale) {
             for (int down = 0; down < 2; down++) {
                 List<String> two = stage.target.folder().spec().members(down).subList(0, 2);
                 stage.kill(two);
@@ -106,7 +106,7 @@ enum Complication implements Scenario {
     /** The leader is killed just as a follower starts again, so that the partition waits for both. */
     LEADER_DIES_IN_RECOVERY {
         @Override
-        void strike(Stage stage, DegradationInjector ward, Scale scale) {
+        void strike(Stage stage, DegradationInjector injector, Scale scale) {
             List<String> two = Victim.TWO_FUNDS.choose(stage).processes();
             stage.kill(two.subList(1, 2));
             stage.start(two.subList(1, 2));
@@ -119,7 +119,7 @@ enum Complication implements Scenario {
     private static final Duration HALF_FLAP = Duration.ofMillis(500);
     private static final int FLAPS_PER_SECOND_OF_OUTAGE = 5;
 
-    abstract void strike(Stage stage, DegradationInjector ward, Scale scale);
+    abstract void strike(Stage stage, DegradationInjector injector, Scale scale);
 
     @Override
     public Map<Setting, Long> arrange(Settings settings, Scale scale) {
@@ -128,13 +128,13 @@ enum Complication implements Scenario {
 
     @Override
     public void play(Stage stage, Scale scale) {
-        DegradationInjector ward = new DegradationInjector(stage);
+        DegradationInjector injector = new DegradationInjector(stage);
         long termsBefore = stage.termsLed();
         stage.run.pass(scale.outage());
-        strike(stage, ward, scale);
+        strike(stage, injector, scale);
         stage.run.pass(scale.outage());
-        ward.cure(List.of());
-        ward.awaitService();
+        injector.cure(List.of());
+        injector.awaitService();
         stage.run.figure("elections", stage.termsLed() - termsBefore);
     }
 }

@@ -5,8 +5,8 @@ import java.util.Map;
 import kestrel.bench.Settings;
 import kestrel.pipeline.spec.Setting;
 
-/** One illness on each patient in turn. Trading must recover while the illness stays. */
-record DegradedMachine(DegradationKind illness, List<FaultTarget> patients) implements Scenario {
+/** A chaos scenario: injects one kind of slowness into each target process in turn. Trading must recover while the fault is still there. */
+record DegradedMachine(DegradationKind degradation, List<FaultTarget> targets) implements Scenario {
     @Override
     public Map<Setting, Long> arrange(Settings settings, Scale scale) {
         return Map.of(Setting.AILMENTS, 1L);
@@ -14,20 +14,20 @@ record DegradedMachine(DegradationKind illness, List<FaultTarget> patients) impl
 
     @Override
     public void play(Stage stage, Scale scale) {
-        DegradationInjector ward = new DegradationInjector(stage);
+        DegradationInjector injector = new DegradationInjector(stage);
         long termsBefore = stage.termsLed();
-        for (FaultTarget patient : patients) {
+        for (FaultTarget target : targets) {
             stage.run.pass(scale.outage());
-            String name = patient.choose(stage);
+            String name = target.choose(stage);
             int notesFrom = stage.target.output(name).length();
-            ward.inflict(illness, name);
-            ward.awaitPassedOver(name, illness.degradation, notesFrom);
-            if (patient == FaultTarget.FUNDS_LEADER) {
-                ward.awaitOtherLeader(List.of(name));
+            injector.inflict(degradation, name);
+            injector.awaitPassedOver(name, degradation.degradation, notesFrom);
+            if (target == FaultTarget.FUNDS_LEADER) {
+                injector.awaitOtherLeader(List.of(name));
             }
-            ward.awaitService();
+            injector.awaitService();
             stage.run.pass(scale.outage());
-            ward.cure(List.of(name));
+            injector.cure(List.of(name));
         }
         stage.run.pass(scale.outage());
         stage.run.figure("elections", stage.termsLed() - termsBefore);

@@ -83,13 +83,7 @@ class BrokerTest {
                 .doesNotContain("total");
         assertThat(get("balances?account=" + buyer, "Balances").findValuesAsString("total"))
                 .contains("975.002");
-        String closed = "/v1/orders/closed?account=" + buyer;
-        TestVenue.await(() -> !web.get(closed).body().path("orders").isEmpty());
-        Jsons.assertHas(
-                schemas.check(web.get(closed).body(), "ClosedOrders")
-                        .path("orders")
-                        .get(0),
-                "{'reason':'filled','filled':'2.476'}");
+        Jsons.assertHas(awaitClosedOrder(buyer), "{'reason':'filled','filled':'2.476'}");
         assertThat(command("orders --closed --account " + buyer)).contains(",buy,,,2.476,filled,");
         assertThat(command("history --account " + buyer + " --order " + lastId))
                 .contains(",buy,ioc,,,")
@@ -100,13 +94,7 @@ class BrokerTest {
     void aClosedBuyByAmountThatBoughtNothingSaysSo() throws InterruptedException {
         order(buyer, "'side':'buy','type':'market','max_spend':'25'");
 
-        String closed = "/v1/orders/closed?account=" + buyer;
-        TestVenue.await(() -> !web.get(closed).body().path("orders").isEmpty());
-        Jsons.assertHas(
-                schemas.check(web.get(closed).body(), "ClosedOrders")
-                        .path("orders")
-                        .get(0),
-                "{'reason':'expired','filled':'0','max_spend':'25'}");
+        Jsons.assertHas(awaitClosedOrder(buyer), "{'reason':'expired','filled':'0','max_spend':'25'}");
         assertThat(command("orders --closed --account " + buyer)).contains(",buy,,,0,expired,");
     }
 
@@ -294,5 +282,13 @@ class BrokerTest {
 
     private String command(String line) {
         return Invocation.ofLine(line + " --dir " + venue.folder().path()).output();
+    }
+
+    private JsonNode awaitClosedOrder(long account) throws InterruptedException {
+        String closed = "/v1/orders/closed?account=" + account;
+        TestVenue.await(() -> !web.get(closed).body().path("orders").isEmpty());
+        return schemas.check(web.get(closed).body(), "ClosedOrders")
+                .path("orders")
+                .get(0);
     }
 }

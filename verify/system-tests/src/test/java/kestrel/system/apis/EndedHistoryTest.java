@@ -8,7 +8,6 @@ import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Collectors;
@@ -30,29 +29,16 @@ import kestrel.protocol.Pair;
 import kestrel.protocol.Request;
 import kestrel.protocol.client.ReportCursor;
 import kestrel.runtime.FolderDisk;
-import org.junit.jupiter.api.AfterEach;
+import kestrel.system.RunbookFixture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
-import org.junit.jupiter.api.io.TempDir;
 
 /** Whatever ends a history, nobody takes what follows for its continuation. */
 @Timeout(900)
-class EndedHistoryTest {
+class EndedHistoryTest extends RunbookFixture {
     private static final String SHAPE = " --shards 2 --matching 2 --gateways 1";
-    private static final String ORDERS =
-            "time_us,account,action,client_order_id,pair,side,type,tif,price,quantity,target_client_order_id\n";
     private static final String BID =
             "{'account':2,'client_order_id':900,'pair':'BTC-USD','side':'buy','price':'50','quantity':'1'}";
-
-    @TempDir
-    Path files = Path.of("");
-
-    private final List<Path> clusters = new ArrayList<>();
-
-    @AfterEach
-    void stopClusters() {
-        clusters.stream().filter(ClusterFolder::exists).forEach(dir -> Invocation.ofLine("down --dir " + dir));
-    }
 
     @Test
     void aRestoredVenueWaitsForAnOperatorAndEndsAllThatCameBefore() throws IOException, InterruptedException {
@@ -207,11 +193,6 @@ class EndedHistoryTest {
         return dir;
     }
 
-    private Path folder(String name) {
-        clusters.add(files.resolve(name));
-        return clusters.getLast();
-    }
-
     private Path transfers(String rows) throws IOException {
         return Files.writeString(files.resolve("transfers.csv"), "account,asset,amount\n" + rows + "\n");
     }
@@ -223,10 +204,6 @@ class EndedHistoryTest {
                         .mapToObj(id -> "0,1,new," + id + ",BTC-USD,sell,limit,gtc,100,1,\n0,2,new," + id
                                 + ",BTC-USD,buy,limit,ioc,100,1,\n")
                         .collect(Collectors.joining()));
-    }
-
-    private void send(Path dir, String rows) throws IOException {
-        succeed("send --file " + Files.writeString(files.resolve("orders.csv"), ORDERS + rows), dir);
     }
 
     /** Each trade's history and number. */

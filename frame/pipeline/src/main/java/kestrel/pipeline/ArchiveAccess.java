@@ -11,7 +11,10 @@ import kestrel.log.Segments;
 import kestrel.protocol.Encoder;
 import org.jspecify.annotations.Nullable;
 
-/** An archive as consumers, other copies and the log's repair use it. The work is done on the archive's worker. */
+/**
+ * Asynchronous reads of a log's archive, for consumers that are behind the log's start, for other replicas, and for the
+ * log's own repair. It can also save a damaged log's readable segments there. The archive's worker does the I/O.
+ */
 record ArchiveAccess(
         Host host, Archive archive, ArchiveGuard guard, ArchiveScrubber scrubber, ArchiveKind kind, Block scratch) {
     record Lack(Remains remains, @Nullable OwedGap owed) {

@@ -6,8 +6,9 @@ import kestrel.log.Segments;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Keeps a copy from writing to what only looks like its archive, and from adding to one that has lost its end. Only the archive's
- * worker calls this.
+ * Checks, before a replica writes to its archive and trims its log, that the folder is the real archive and has not
+ * lost its end. An unmounted or older copy of the storage would otherwise get the only copy of some entries. Only the
+ * archive's worker calls this.
  */
 final class ArchiveGuard {
     private final Archive archive;

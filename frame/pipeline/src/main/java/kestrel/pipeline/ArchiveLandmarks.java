@@ -15,8 +15,9 @@ import kestrel.protocol.Encoder;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What a copy remembers, in its data folder, of an archive whose files expire: since when it answers for it, and which files it has
- * seen there. The files that are left cannot tell whether older ones expired or were lost. Calls block.
+ * A replica's durable record, in its data folder, of which files its archive should hold: since when it is responsible
+ * for the archive, and a sample of the files that it has seen there. Archived files expire, so without this a lost file
+ * could not be told from an expired one. Calls block.
  */
 final class ArchiveLandmarks {
     private static final String FILE = "landmarks" + ArchiveVisits.MARK;

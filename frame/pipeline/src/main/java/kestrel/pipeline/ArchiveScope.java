@@ -3,7 +3,8 @@ package kestrel.pipeline;
 import java.util.List;
 
 /**
- * What a service knows of its log that decides what its archive needs.
+ * Which part of a log its archive must keep: where the service's own entries start, and where the backups end from
+ * which a restore would replay it.
  *
  * @param from where the entries start that are its own, and not copied from the log that it forks from
  * @param backups where the backups end that the log is kept for, oldest first

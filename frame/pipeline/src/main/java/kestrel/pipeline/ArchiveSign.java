@@ -5,7 +5,8 @@ import kestrel.protocol.Decoder;
 import kestrel.protocol.Encoder;
 
 /**
- * What a process has just left in its archive, at a tool's wish. No copy of the archive has it, however recent.
+ * A numbered file that a process has just written to its archive, because a tool asked. A tool that finds it is looking
+ * at the storage that the process uses, since no copy, however recent, has the file.
  *
  * @param number zero if it has left none, since its archive is a bucket or is away
  */

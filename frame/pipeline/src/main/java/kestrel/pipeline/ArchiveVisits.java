@@ -9,9 +9,10 @@ import kestrel.log.Mark;
 import kestrel.log.Segments;
 
 /**
- * Tells a process's archive from what only looks like it. Storage that is not mounted leaves an empty folder, or an older copy.
- * So the process counts its visits, first in the archive and then in its data folder, and an archive with a lower count is not
- * the one. Only the operator can tell that storage is lost for good, and says so by deleting the mark.
+ * Detects an archive that is not mounted, or is an older copy, so that no log is trimmed on the strength of the wrong
+ * folder. The process keeps a counter of its visits, first in the archive and then in its data folder, and an archive
+ * with a lower count is not the real one. Only the operator can tell that storage is lost for good, and says so by
+ * deleting the mark.
  *
  * <p>A count above zero is a claim. It is made before anything is stored, and checked after, so all that a log is trimmed by is in
  * the one claimed folder. Storage is claimed as soon as it is seen mounted, and from then on its mount point cannot be. Every call

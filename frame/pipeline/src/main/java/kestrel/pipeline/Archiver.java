@@ -20,8 +20,9 @@ import kestrel.protocol.Stamp;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Keeps a log's archive, which is the only place for what the log trims: it decides what that must hold, and says whether it does.
- * Nothing waits for this but the trimming.
+ * Keeps one log's archive, which holds the only copy of what the log has trimmed. It decides what the archive must
+ * hold, drives the copying and the scrubbing, and says how far the log may be trimmed. Nothing but trimming waits for
+ * it.
  */
 final class Archiver {
     /** Where the archive has a size, a shard keeps this part of what a funds partition does. */

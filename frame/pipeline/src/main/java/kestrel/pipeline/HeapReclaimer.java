@@ -3,8 +3,9 @@ package kestrel.pipeline;
 import java.util.concurrent.atomic.AtomicBoolean;
 
 /**
- * Has a state that was dropped make room for the next. By itself the collector would wait until the heap is full, which can
- * be far beyond the process's share of its host. Any thread may use it.
+ * Forces a garbage collection before a large snapshot is loaded, if an earlier state has just been dropped. By itself
+ * the collector would wait until the heap is full, which can be far beyond the process's share of its host. Any thread
+ * may use it.
  */
 final class HeapReclaimer {
     /** A smaller state is not worth stopping the process for. */

@@ -14,7 +14,10 @@ import kestrel.pipeline.stream.Upstream;
 import kestrel.protocol.SliceReader;
 import kestrel.protocol.Split;
 
-/** The upstream logs of a derived service from one snapshot on, merged. */
+/**
+ * The input of a shard or of settlement: opens a stream of each upstream log at a snapshot's cursors, and merges them
+ * in order of stamp. It follows a partition's fork, and its handover to the order log.
+ */
 final class Inputs {
     final List<Upstream> streams = new ArrayList<>();
     final Merge merge;

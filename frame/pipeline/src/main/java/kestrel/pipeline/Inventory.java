@@ -13,8 +13,9 @@ import kestrel.protocol.Decoder;
 import kestrel.protocol.Encoder;
 
 /**
- * What a copy answers for in an archive whose files expire. It passes to a new copy that meets the same loss, and through a backup
- * to a restored venue.
+ * The files that a replica's archive should hold, by which a lost file is told from an expired one. See
+ * {@link ArchiveLandmarks}. It is sent to a new replica that meets the same loss, and goes through a backup to a
+ * restored venue.
  *
  * @param sinceMicros see {@link ArchivePolicy#sinceMicros}
  * @param landmarks oldest first

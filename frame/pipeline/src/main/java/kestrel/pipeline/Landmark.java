@@ -10,7 +10,10 @@ import kestrel.protocol.Encoder;
 import kestrel.protocol.Stamp;
 import org.jspecify.annotations.Nullable;
 
-/** An archived file's start, and the time of its first entry. */
+/**
+ * One archived file that a replica remembers having seen: its start, and the time of its first entry. If it disappears
+ * before that time has expired, the archive has lost data. See {@link ArchiveLandmarks}.
+ */
 public record Landmark(Cursor start, long micros) {
     /** One file of each such span is remembered. The archive is kept that much longer than its days, so none of those goes unnoticed. */
     private static final long SPAN_MICROS = Tuning.CHECKPOINT_MICROS;

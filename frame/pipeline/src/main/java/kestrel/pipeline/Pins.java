@@ -8,7 +8,10 @@ import kestrel.pipeline.mesh.MessageType;
 import kestrel.protocol.Encoder;
 import org.jspecify.annotations.Nullable;
 
-/** How far the consumers of a process's logs have let go of them. */
+/**
+ * The retention positions of a process's logs. Each consumer sends a <em>pin</em>: the first position that it could
+ * still need after a restart. A log is not trimmed past any of its pins.
+ */
 final class Pins {
     /** @param from the link that brought it, or null if another copy passed it on */
     private record Pin(long position, @Nullable Link from) {}

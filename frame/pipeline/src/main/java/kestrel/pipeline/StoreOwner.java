@@ -9,7 +9,10 @@ import kestrel.state.Memory;
 import kestrel.state.StateMachine;
 import org.jspecify.annotations.Nullable;
 
-/** The service whose files a {@link Store} keeps. */
+/**
+ * What a {@link Store} needs from the service whose log and snapshots it keeps: how to make its state machine, what to
+ * do once the files are open, and who its peers and consumers are. Funds members and twins both implement it.
+ */
 public interface StoreOwner<M extends StateMachine> {
     /** Runs on a worker. */
     M newMachine(Memory memory);

@@ -9,8 +9,9 @@ import kestrel.pipeline.spec.Tuning;
 import kestrel.protocol.Encoder;
 
 /**
- * What follows the last backup in an archive, if a member stopped before it had read all that back. It leaves this in its data folder
- * for {@code down}, which can take its time, since no group waits for it. Every call blocks.
+ * A note that part of the archive, after the last backup, has been written but not yet verified by reading it back. A
+ * member that is stopping leaves it in its data folder, and {@code kestrel down} then does the check, which holds up no
+ * group. Every call blocks.
  */
 public record UnreadStretch(String service, long from, long end) {
     private static final String FILE = "unread";

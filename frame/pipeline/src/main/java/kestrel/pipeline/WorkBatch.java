@@ -8,8 +8,9 @@ import kestrel.state.DerivedMachine;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A derived machine's next entries of input, and then their output. Both are copies, so any thread may {@link #apply} it.
- * While a crew has it, the process's thread touches neither the piece nor the machine.
+ * A piece of work for a shard's or settlement's state machine: its next input entries, and then their output. Both are
+ * copies, so any thread may {@link #apply} it. While it is lent to an offload thread, the process's thread touches
+ * neither the batch nor the machine.
  */
 public final class WorkBatch implements Merge.Sink {
     /** A few bytes of input can cause any amount of work, so the rest waits after this much. */

@@ -10,8 +10,10 @@ import kestrel.state.Memory;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The order log's part in the timers that cancel an account's orders. An absent partition's timers cannot fire while its orders go on
- * trading, so each partition says which accounts are <em>guarded</em>, and the order log has the shards end their orders in its place.
+ * Keeps cancel on disconnect working while a whole funds partition is down. Its timers cannot fire then, yet its
+ * resting orders go on trading. So each partition tells the order log which accounts have a timer (are
+ * <em>guarded</em>), and once the partition has been absent for an account's timeout, the order log has the shards
+ * cancel that account's orders. This is replicated state of the order log.
  */
 final class AbsentPartitionTimers {
     /** Ordinals are stored. Each is followed by what the method of the same name writes. */

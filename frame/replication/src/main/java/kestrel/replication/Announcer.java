@@ -12,7 +12,10 @@ import kestrel.pipeline.mesh.MessageType;
 import kestrel.protocol.Encoder;
 import kestrel.protocol.Venue;
 
-/** Tells the processes that watch this member whether it leads, and the committed configuration. */
+/**
+ * A funds member's side of leader discovery. Gateways and other processes subscribe to it, and are told whether it
+ * leads, and each committed version of the venue's configuration.
+ */
 final class Announcer {
     private final Leaders leaders;
     private final Set<Link> watchers = new LinkedHashSet<>();

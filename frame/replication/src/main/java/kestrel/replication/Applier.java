@@ -10,7 +10,11 @@ import kestrel.state.ReplicatedMachine;
 import kestrel.state.UndoLog;
 import org.jspecify.annotations.Nullable;
 
-/** Applies a copy of some entries of the funds log, perhaps on another thread. It is used again once it has ended. */
+/**
+ * A task that applies a run of funds log entries to a member's state machine, and keeps undo records for those that
+ * have not committed. It holds a copy of the entries, so it can run on another thread while the log grows. It is reused
+ * once it has ended.
+ */
 final class Applier implements Runnable {
     private final ReplicatedMachine machine;
     private final FeedbackCursors feedback;

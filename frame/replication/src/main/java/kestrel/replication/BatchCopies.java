@@ -9,8 +9,10 @@ import kestrel.protocol.SliceReader;
 import kestrel.protocol.Stamp;
 
 /**
- * An entry of the order log holds all of each batch that it orders. Other partitions act on a batch's results long before the batch
- * is in the archive, so if its partition were then lost, no restore could keep what they did. See journal/restore-without-a-partition.md.
+ * Encodes a partition's whole batch inside the order log's entry that orders it, so that a restore can rebuild a lost
+ * partition's log from the order log. That is needed because other partitions act on a batch's results long before the
+ * batch is archived. Slices that the entry already carries are referred to, and not repeated. See
+ * journal/restore-without-a-partition.md.
  *
  * <pre>
  * where the batch starts | the cursor after it

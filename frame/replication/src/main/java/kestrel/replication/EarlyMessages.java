@@ -9,8 +9,10 @@ import kestrel.protocol.funds.RequestRun;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Finds what may go ahead of a backlog: timers' signs of life, and cancels with nothing of their own account queued before them. It is
- * shown each message as {@link FairQueue} reads it, so the machine decodes only what does go ahead.
+ * Picks out the requests that may overtake an overloaded leader's backlog: renewals of cancel-on-disconnect timers, and
+ * cancels whose account has nothing queued before them. Overload then neither fires a timer nor keeps a trader from
+ * cancelling. It scans each message as {@link FairQueue} reads it, so the state machine decodes only what does
+ * overtake.
  */
 final class EarlyMessages {
     /** Accounts that share an entry only keep each other's cancels in turn. */

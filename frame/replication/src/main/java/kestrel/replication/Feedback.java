@@ -15,7 +15,11 @@ import kestrel.protocol.ledger.LedgerReader;
 import kestrel.replication.consensus.Group;
 import kestrel.state.FeedbackReducer;
 
-/** A leader's following of the shard logs and the ledger. What it takes is logged, and only then unpinned. */
+/**
+ * A funds leader's reader of the shard logs and the ledger, which bring back the fills, released locks and settled
+ * amounts. It gives them to the state machine in paced pieces, and logs how far it has read. Upstream may trim an entry
+ * only once that has committed.
+ */
 final class Feedback {
     private static final int HURRIED_BYTES = 8192;
     private static final long HURRY_MICROS = 3000;

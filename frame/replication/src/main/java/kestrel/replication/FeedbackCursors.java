@@ -9,7 +9,11 @@ import kestrel.state.Memory;
 import kestrel.state.UndoLog;
 import org.jspecify.annotations.Nullable;
 
-/** How far a funds partition has taken each shard's log and then the ledger, or how far the order log has taken each partition's. */
+/**
+ * The read positions that are part of a replicated log's state: for a funds partition, one in each shard's log and one
+ * in the ledger; for the order log, one in each partition's log. A new leader resumes reading from them, so it takes
+ * each entry once.
+ */
 public final class FeedbackCursors {
     private long[] positions = new long[0];
     private int[] chains = new int[0];

@@ -7,8 +7,8 @@ import kestrel.replication.consensus.Group;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The streams that a member would follow as leader. It works them out and dials their processes while it still follows, since
- * that takes milliseconds in which a new leader would decide nothing.
+ * Shortens a failover: while a member still follows, it works out which shard logs it would read as leader, and dials
+ * their processes. That takes milliseconds, in which a new leader would decide nothing.
  */
 final class FeedbackPlan {
     private final Group group;

@@ -1,6 +1,9 @@
 package kestrel.replication;
 
-/** What a {@link MemberRole.Forming} member does after a turn. */
+/**
+ * The next step for a member whose group may not have a first log entry yet, as when a partition is being added. See
+ * {@link MemberRole.Forming}.
+ */
 enum Formation {
     WAITS,
     /** It joins as any member does that has restarted. */

@@ -1,6 +1,9 @@
 package kestrel.replication;
 
-/** Writes a leader's entries, from its takeover until it steps down. */
+/**
+ * The part of a leader that produces new log entries, for one term. A funds partition's is the {@link Sequencer}, and
+ * the order log's is the {@link Orderer}.
+ */
 interface LogAuthor {
     /** Whether it has more requests than it can decide. */
     default boolean isFlooded() {

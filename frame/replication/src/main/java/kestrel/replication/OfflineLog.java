@@ -19,7 +19,10 @@ import kestrel.state.Leadership;
 import kestrel.state.ReplicatedMachine;
 import org.jspecify.annotations.Nullable;
 
-/** A funds log, with its machine, in the hands of a tool while no member uses it. Every call blocks. */
+/**
+ * Lets a tool such as {@code restore} replay a funds log from a snapshot and append to it, with no consensus, while no
+ * member has the files open. Every call blocks.
+ */
 public final class OfflineLog {
     private static final int PIECE_BYTES = 1 << 20;
 

@@ -13,8 +13,11 @@ import kestrel.replication.consensus.Group;
 import kestrel.replication.consensus.ReplicatedLog;
 
 /**
- * Tells a member of a new order log from one that has lost its disk. No partition hands over until the order log has a leader, and
- * that log holds no choice until partition 0 has. So while that one's leader says that it has not, an empty log may be begun.
+ * Decides whether a member of the order log that has an empty disk may write the log's first entry, or has lost its
+ * data and must recover from the others. Starting afresh by mistake would order batches twice.
+ *
+ * <p>No partition hands its lanes over until the order log has a leader, and the order log holds no decision until
+ * partition 0 has handed over. So an empty log may be begun only while partition 0 says that it has not.
  */
 final class OrderFounding {
     private final Group group;

@@ -19,8 +19,9 @@ import kestrel.state.UndoLog;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What the order log knows of its <em>sources</em>, the partitions: the stamp of each one's last batch, and its {@link AbsentPartitionTimers}. The frame keeps their
- * cursors, as it does a partition's feedback.
+ * The state machine of the order log, which merges the batches of several funds partitions (its <em>sources</em>) into
+ * one sequence for the shards. Its state is small: the stamp of the last batch ordered from each partition, and the
+ * {@link AbsentPartitionTimers}. The read positions in the partitions' logs are in {@link FeedbackCursors}.
  */
 public final class OrderMachine implements ReplicatedMachine {
     static final long FIRST_STAMP = Stamp.next(0, 0, 0);

@@ -3,7 +3,10 @@ package kestrel.replication;
 import kestrel.log.Cursor;
 import org.jspecify.annotations.Nullable;
 
-/** How far the order log has taken a leader's batches, and whether the leader's machine has heard. A venue of one partition has no such log. */
+/**
+ * Tracks, for one term of a funds leader, how much of its log the order log has committed, and whether the leader's
+ * state machine has yet to be told. A venue of one partition has no order log, and there everything counts as ordered.
+ */
 final class OrderProgress {
     private final OrderWatch watch;
     /** Null while the lanes read the partition's log themselves. */

@@ -6,7 +6,8 @@ import kestrel.protocol.Encoder;
 import kestrel.protocol.Stamp;
 
 /**
- * How far the order log had got.
+ * The order log's acknowledgement to the funds partitions: which of their batches it has committed. The shards are sure
+ * to get those, whichever partition then fails.
  *
  * @param stamp at or after that of its entry for each of these batches
  * @param batchStamps by partition, of the last batch that it had ordered

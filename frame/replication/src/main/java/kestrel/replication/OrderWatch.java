@@ -7,7 +7,10 @@ import kestrel.pipeline.mesh.MessageType;
 import kestrel.pipeline.spec.ClusterSpec;
 import kestrel.replication.consensus.Group;
 
-/** A partition's line to the order log's leader. A receipt states what has committed, so it stays true whoever leads next. */
+/**
+ * A funds partition's subscription to the order log's leader, which sends it {@link OrderReceipt}s. It subscribes again
+ * whenever either side has a new leader. A receipt states only what has committed, so it stays true whoever leads next.
+ */
 final class OrderWatch {
     private final int partition;
     private final Leaders leaders;

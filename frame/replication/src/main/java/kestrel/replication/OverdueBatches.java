@@ -9,8 +9,9 @@ import kestrel.pipeline.mesh.MessageType;
 import kestrel.replication.watch.FailureDetector;
 
 /**
- * How long each partition has owed the order log's leader a batch. An idle venue writes nothing, so a partition owes one only once
- * another has had work for the lanes, while it has no leader, or while its timers run.
+ * The order log leader's failure detector for whole partitions: it measures how long each has been overdue with a
+ * batch, which drives the {@link AbsentPartitionTimers}. An idle venue writes nothing, so silence counts only after
+ * another partition has had work for the lanes, while the partition has no leader, or while it has timers running.
  */
 final class OverdueBatches {
     /** A failover takes a fraction of this. */

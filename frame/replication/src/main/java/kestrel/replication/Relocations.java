@@ -20,8 +20,9 @@ import kestrel.protocol.operate.Enrol;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Keeps a member's {@link MemberAddresses} on its disk, and tells them to whoever it meets. If one survivor of a replacement forgot
- * it, that one could make a majority with the old machine, and the other with the new.
+ * Stores a member's {@link MemberAddresses} durably and sends them on each new link, so that everybody agrees which
+ * machine replaced which. This prevents a split brain: if one survivor forgot a replacement, it could form a quorum
+ * with the old machine while the other formed one with the new.
  */
 public final class Relocations {
     private static final String FILE = "relocations";

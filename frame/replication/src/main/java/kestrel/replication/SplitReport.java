@@ -7,7 +7,8 @@ import kestrel.protocol.Split;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What each funds member tells the others while a partition is being added.
+ * A funds member's progress in a partition split, which it broadcasts to the other members. The leader of partition 0
+ * advances the split by these reports, in {@link SplitSteps}.
  *
  * @param split the {@link Split#version} that it speaks of
  * @param life see {@link SplitSteps#life}

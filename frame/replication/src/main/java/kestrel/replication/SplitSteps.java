@@ -23,8 +23,9 @@ import kestrel.replication.consensus.Group;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Takes a {@link Split} from stage to stage. Every member says how far it has got, and the leader of partition 0 decides, so
- * the work goes on whoever fails, the operator's command included.
+ * Coordinates a {@link Split}, which adds a funds partition to a running venue. Every member reports its progress, and
+ * the leader of partition 0 logs each next stage, so the split goes on whichever process fails, the operator's command
+ * included.
  */
 final class SplitSteps {
     private static final String START_FILE = "fork";

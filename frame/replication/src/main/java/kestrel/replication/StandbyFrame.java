@@ -10,7 +10,10 @@ import kestrel.replication.site.StandbyMember;
 import kestrel.state.ReplicatedMachine;
 import org.jspecify.annotations.Nullable;
 
-/** What a standby's member sees of its {@link Replica}. */
+/**
+ * Gives a {@link StandbyMember} read access to the log and the applied state of the {@link Replica} that it runs in, so
+ * that the package {@code site} needs none of the replica's internals.
+ */
 record StandbyFrame(Replica<?> replica) implements StandbyMember.Owner {
     @Override
     public @Nullable ReplicatedLog log() {

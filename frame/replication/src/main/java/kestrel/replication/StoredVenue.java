@@ -15,7 +15,10 @@ import kestrel.state.Memory;
 import kestrel.state.ReplicatedMachine;
 import org.jspecify.annotations.Nullable;
 
-/** The venue that a funds member's files lead to, found without opening its log for writing. */
+/**
+ * Reads the venue's configuration from a funds member's files, by loading the newest snapshot and replaying the log
+ * after it. It never opens the log for writing.
+ */
 public final class StoredVenue {
     private static final int BLOCK_BYTES = 1 << 20;
 

@@ -4,7 +4,10 @@ import kestrel.pipeline.mesh.Leaders;
 import kestrel.pipeline.mesh.Link;
 import kestrel.pipeline.mesh.MessageType;
 
-/** Tells the first partition's leader which version of the venue this partition has committed, since it may skip any that it has not. */
+/**
+ * Acknowledges to the leader of partition 0, which decides the venue's configuration, which version this partition has
+ * committed. A partition may skip versions, so that leader waits for this wherever a change must have been seen.
+ */
 final class VenueEcho {
     private final int partition;
     private final Leaders leaders;

@@ -5,7 +5,10 @@ import kestrel.protocol.Venue;
 import kestrel.replication.site.SiteSpec;
 import org.jspecify.annotations.Nullable;
 
-/** Makes the venue of a member's machine known to its process, and so to others, once that version has committed. */
+/**
+ * Publishes a new version of the venue's configuration to the member's process, and through it to others, only once the
+ * entry that holds it has committed. The state machine runs ahead of the commit, and what it holds may still be undone.
+ */
 final class VenuePublisher {
     private final Leaders leaders;
     private final SiteSpec site;

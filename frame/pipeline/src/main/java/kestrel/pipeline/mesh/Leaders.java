@@ -18,7 +18,10 @@ import kestrel.protocol.Venue;
 import kestrel.protocol.VenueReader;
 import org.jspecify.annotations.Nullable;
 
-/** What the funds members say: who leads each partition, and the venue's committed configuration. */
+/**
+ * Each process's view of the cluster, as the funds members announce it: who leads each partition, the venue's latest
+ * committed configuration, and where replaced members now run.
+ */
 public final class Leaders {
     private final Map<Link, Member> members = new LinkedHashMap<>();
     private Partition[] partitions = {};

@@ -6,7 +6,8 @@ import kestrel.platform.Connection;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The way of one link through relays: the usual one if it works, else its stand-in, else none, until the usual one works again.
+ * Chooses how one link is dialled where {@link Relays} are in use: through its usual relay, through the backup relay if
+ * that fails, or else directly. It goes back to the usual relay once that works again.
  */
 final class Route {
     /** A relay dials a process only when first asked for it, so one refusal says little. */

@@ -8,7 +8,8 @@ import kestrel.protocol.Encoder;
 import kestrel.protocol.StopLease;
 
 /**
- * Asks the leader of partition 0 to log a lease. Of two that would leave each other without cover, it logs only the first.
+ * Asks the leader of partition 0 for a lease to stop one process for maintenance. Of two processes that cover for each
+ * other, only the first to ask gets one.
  *
  * @param covers the processes that must go on running meanwhile
  * @param lapsed leases that their holders have outlived

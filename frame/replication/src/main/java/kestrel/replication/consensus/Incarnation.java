@@ -4,7 +4,8 @@ import kestrel.protocol.Decoder;
 import kestrel.protocol.Encoder;
 
 /**
- * Who holds a member's name from one recovery to the next. Names, addresses and disks can all be copied, so it is none of those.
+ * A fencing token for a member's name, which rises with each recovery. It tells a member's present process from an old
+ * or cloned machine, which names, addresses and disks cannot do, since all of those can be copied.
  *
  * @param run drawn at random when the process starts, so that two machines which take the same number still differ
  */

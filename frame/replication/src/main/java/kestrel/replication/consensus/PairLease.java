@@ -10,8 +10,11 @@ import kestrel.protocol.Stamp;
 import org.jspecify.annotations.Nullable;
 
 /**
- * While a member is out, each commit lets the other two restart without it for a short time. An old disk beside a replaced machine has
- * the same files as those two, so only time tells them apart: a successor waits until the lease has surely ended.
+ * The lease by which two members may restart and form a quorum while the third is marked out. Each commit renews it for
+ * a short time.
+ *
+ * <p>It must expire because an old disk beside a replaced machine has the same files as that pair, and only time tells
+ * the two cases apart. So a replacement waits until the lease has surely ended.
  */
 public final class PairLease {
     private static final long LEASE_MICROS = 30_000_000;

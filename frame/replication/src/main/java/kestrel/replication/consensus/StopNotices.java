@@ -3,7 +3,10 @@ package kestrel.replication.consensus;
 import kestrel.pipeline.mesh.Link;
 import kestrel.pipeline.mesh.MessageType;
 
-/** A member tells both others that it is about to be stopped, since either may come to lead while it is away. */
+/**
+ * Tells both other members that this one is about to be stopped for maintenance, and records the same from them. Both
+ * are told, since either may come to lead while it is away.
+ */
 final class StopNotices {
     private final Group group;
     private boolean told;

@@ -20,8 +20,9 @@ import kestrel.replication.watch.StorageProbeWorkers;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Runs a funds leader's errands at the witness, on workers of its own, since storage that is away may hang. It appends nothing
- * that a new leader, or a promoted standby, could lack.
+ * Does a funds leader's reads and appends in the payout log, which lies in the witness's storage. It uses workers of
+ * its own, since storage that is unreachable may hang. It appends only withdrawals that any new leader, or a promoted
+ * standby, is sure to have.
  */
 public final class WitnessCourier {
     private static final long PATIENCE_NANOS = 10_000_000_000L;

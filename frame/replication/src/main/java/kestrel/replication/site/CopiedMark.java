@@ -9,8 +9,9 @@ import kestrel.platform.Worker;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Keeps over a restart how far a standby has had the log, so that older transfers can be read while it is away. A standby that is attached
- * later has all that too. A mark that lags, or is lost, only makes readers wait.
+ * Stores on the live site's disk how far the standby site has copied the log. Readers of the ledger wait for the
+ * standby to have a transfer, so without this a restart would block them on old transfers while the standby is down. A
+ * standby that is attached later has all that too. A mark that lags, or is lost, only makes readers wait.
  */
 final class CopiedMark {
     private static final long WRITE_GAP_NANOS = 2_000_000_000L;

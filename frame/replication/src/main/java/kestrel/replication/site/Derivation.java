@@ -13,9 +13,9 @@ import kestrel.protocol.Placement;
 import kestrel.replication.consensus.Group;
 
 /**
- * Checks that a standby's twins write the bytes that the live site's did. The funds log says how far funds had taken each shard's log
- * and the ledger, with their checksums there, and a checksum covers all before it. So a twin is asked to serve from such a place,
- * which it does only if its own checksum is the same.
+ * Checks that a standby site's shards and settlement derive the same bytes as the live site's did. The funds log
+ * records how far funds had read each of their logs, with the checksum there, which covers all before it. So this
+ * subscribes to a local twin at such a position, which the twin accepts only if its own checksum is the same.
  */
 final class Derivation {
     private static final long GAP_NANOS = 100_000_000;

@@ -17,7 +17,10 @@ import kestrel.replication.consensus.Group;
 import kestrel.replication.consensus.ReplicatedLog;
 import kestrel.state.Heaps;
 
-/** A standby member's links to the live site's members, which take it for a tool. */
+/**
+ * A standby member's connection to the live site: it copies that site's log as a {@link Learner}, reports its progress,
+ * and measures its lag. The live site's members treat it as a tool, so it has no vote there.
+ */
 final class FollowedSite implements Agent {
     private static final long REPORT_GAP_NANOS = 100_000_000;
     /** Little beside the distance between two regions, and the live site's members then seldom turn aside for the standby. */

@@ -3,7 +3,10 @@ package kestrel.replication.site;
 import kestrel.protocol.Sites;
 import kestrel.replication.site.WitnessFiles.Verdict;
 
-/** One member's effort to tell the witness of a detach by force. The operator's word stands in for the witness only if that fails. */
+/**
+ * Records in the witness that an operator has detached the standby by force, so that the standby can never be promoted.
+ * If the witness cannot be reached, the venue goes on by the operator's word alone, and this keeps retrying.
+ */
 final class ForcedDetach {
     private static final int TRIES_PER_LEASE = 4;
 

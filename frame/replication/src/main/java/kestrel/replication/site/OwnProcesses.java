@@ -18,7 +18,10 @@ import kestrel.protocol.Release;
 import kestrel.protocol.Rulebook;
 import kestrel.replication.watch.ClusterHealth;
 
-/** What the other processes of a standby say of themselves. */
+/**
+ * Polls the other processes of a standby site for their status, to learn whether the site could take the venue over,
+ * and which release's rules all of them know.
+ */
 final class OwnProcesses {
     private static final long GAP_NANOS = 1_000_000_000;
 

@@ -5,8 +5,8 @@ import kestrel.replication.consensus.Group;
 import kestrel.replication.site.WitnessFiles.Verdict;
 
 /**
- * Sees to it that the witness knows that this site was promoted, so that no restore of the old one opens beside it. A planned switch
- * does not wait for the witness, which may be away for long. So every start looks again.
+ * Records in the witness that this site was promoted, so that no restore of the old site can open beside it. A planned
+ * switch does not wait for the witness, which may be unreachable for long, so every start checks again and retries.
  */
 public final class PromotionNotice {
     private static final long RETRY_NANOS = 500_000_000;

@@ -8,8 +8,9 @@ import kestrel.pipeline.mesh.MessageType;
 import kestrel.replication.consensus.Group;
 
 /**
- * A member's knowledge that a promotion or a restore has ended its site. It keeps that on its disk and tells every group's members, since
- * a site whose standby is detached needs no lease, and would go on whenever the witness is away.
+ * Fences a site for good once a promotion or a restore has replaced it. The member records that on its disk and tells
+ * every other member. The site's lease is not enough: a site whose standby is detached needs none, and would go on
+ * whenever the witness is unreachable.
  */
 final class SiteEnd {
     private static final long TELL_GAP_NANOS = 100_000_000;

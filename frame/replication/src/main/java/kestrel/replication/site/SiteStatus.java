@@ -8,7 +8,8 @@ import kestrel.protocol.Encoder;
 import kestrel.protocol.Sites;
 
 /**
- * What one funds member, of either site, says of the two.
+ * One funds member's view of the live site and its standby: their roles, the lag, and whatever would stop a promotion.
+ * The {@code standby} commands and the metrics show it.
  *
  * @param lagNanos the age of the oldest commit that the standby has not confirmed
  * @param witnessTrouble why this member cannot read the witness, or an empty text

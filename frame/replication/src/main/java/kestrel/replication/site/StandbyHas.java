@@ -5,7 +5,8 @@ import kestrel.protocol.Decoder;
 import kestrel.protocol.Encoder;
 
 /**
- * What a member of the live site knows its standby to have.
+ * A live site's answer on how far its standby has confirmed the log. Tools ask, so that they show nothing that a
+ * promotion could lose.
  *
  * @param stamp no promotion can lose an entry up to this
  * @param newestSecret those of its members, by index, that have proved this site's newest secret

@@ -7,7 +7,10 @@ import kestrel.pipeline.mesh.MessageType;
 import kestrel.replication.consensus.Group;
 import org.jspecify.annotations.Nullable;
 
-/** What the three members of a standby tell each other while they have no leader of their own. */
+/**
+ * The exchange of progress among the three members of a standby site, which has no leader until it is promoted. From it
+ * each works out the local commit, which is what two of them have synced, and learns when a promotion has begun.
+ */
 final class StandbyPeers {
     private static final long REPEAT_NANOS = 100_000_000;
 

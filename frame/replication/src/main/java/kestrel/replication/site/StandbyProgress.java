@@ -12,7 +12,10 @@ import kestrel.pipeline.mesh.MessageType;
 import kestrel.protocol.Decoder;
 import kestrel.protocol.Encoder;
 
-/** What a member of the live site has heard from the standby's members, which dial it. */
+/**
+ * The live site's record of what the standby's members have reported: how much of the log they have, their lag, and
+ * whether they could take over.
+ */
 final class StandbyProgress {
     /** A standby's member speaks ten times a second. */
     static final long SILENCE_NANOS = 1_000_000_000;

@@ -13,7 +13,10 @@ import kestrel.replication.site.WitnessFiles.Word;
 import kestrel.replication.watch.StorageProbeWorkers;
 import org.jspecify.annotations.Nullable;
 
-/** A member's way to the {@link WitnessFiles}, through workers of its own, since storage that is away may hang. */
+/**
+ * Reads and writes the {@link WitnessFiles} for a funds member, asynchronously, and remembers what they last said. It
+ * has workers of its own, since storage that is unreachable may hang.
+ */
 final class WitnessClient {
     private static final long RETRY_NANOS = 100_000_000;
 

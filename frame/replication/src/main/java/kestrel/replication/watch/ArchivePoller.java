@@ -5,8 +5,9 @@ import java.util.function.Supplier;
 import kestrel.platform.Platform;
 
 /**
- * A member's repeated looks at one archive. One that has just started, or was paused, may have missed a notice. So it is not up to date
- * until it has looked again, or has found the archive to be away.
+ * Polls an archive for the notices by which {@link SupersededGuard} fences a member. A member that has just started, or
+ * was paused, may have missed one. So it is not up to date until a new poll has ended, or has found the archive
+ * unreachable.
  */
 final class ArchivePoller<T> {
     private static final long LOOK_GAP_NANOS = 2_000_000_000L;

@@ -8,7 +8,11 @@ import kestrel.protocol.Venue;
 import kestrel.replication.consensus.Group;
 import org.jspecify.annotations.Nullable;
 
-/** Logs the backups that processes take. Whoever asks learns the answer from the committed venue, and asks again if need be. */
+/**
+ * Takes a process's report of a finished backup, and has the leader of partition 0 log its positions in the venue's
+ * configuration. Archives keep the funds log from there on. The reporter sees the result in the committed venue, and
+ * retries if it is missing.
+ */
 public final class BackupNotes {
     private final Group group;
     private @Nullable List<Long> ends;

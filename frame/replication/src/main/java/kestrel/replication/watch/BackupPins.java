@@ -17,8 +17,9 @@ import kestrel.protocol.Encoder;
 import kestrel.protocol.Placement;
 
 /**
- * The last two backups in each settlement twin's archive, since hosts may have an archive each. They are ordered by the log, so it
- * does not matter when, or how often, one is heard of.
+ * The log positions of the last two backups in each settlement twin's archive, from which the funds log must be kept
+ * for a restore. Hosts may have an archive each. Pins are ordered by position, so merging two sets gives the same
+ * result in any order, and any number of times.
  *
  * @param pins the latest first
  */

@@ -11,7 +11,8 @@ import kestrel.pipeline.spec.Role;
 import kestrel.protocol.Venue;
 
 /**
- * Who does the same job as whom, as seen from one member.
+ * The groups of processes that the {@link FailureDetector} compares with each other, as seen from one member. A process
+ * counts as degraded only if it is much slower than one that does the same job.
  *
  * @param followers the other members of its partition
  * @param foreigners the members of the other partitions

@@ -11,7 +11,11 @@ import kestrel.protocol.Venue;
 import kestrel.replication.consensus.Group;
 import org.jspecify.annotations.Nullable;
 
-/** Grants processes leave to stop. Whoever asks learns the answer from the committed venue, and asks again if it lacks the lease. */
+/**
+ * Grants the leases that let a process stop for maintenance, by logging them through the leader of partition 0. Two
+ * processes that cover for each other are thus never both allowed to stop. The asker sees the result in the committed
+ * venue, and retries if it lacks the lease.
+ */
 public final class StopLeases {
     private record Asked(StopRequest request, long term) {}
 

@@ -6,7 +6,10 @@ import java.util.function.Supplier;
 import kestrel.platform.Platform;
 import kestrel.platform.Worker;
 
-/** Workers for repeated looks at storage. A look that hangs keeps its own, and so holds up no later one. */
+/**
+ * A small pool of workers for polling storage that may hang. A poll that hangs keeps its worker, and the next poll
+ * takes another.
+ */
 public final class StorageProbeWorkers {
     /** At a look a second, this outlasts a bucket's timeout. */
     private static final int MOST = 32;

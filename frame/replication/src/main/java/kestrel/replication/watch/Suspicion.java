@@ -3,7 +3,10 @@ package kestrel.replication.watch;
 import kestrel.pipeline.health.Degradation;
 import org.jspecify.annotations.Nullable;
 
-/** Turns a run of looks at one process into a verdict that neither a hiccup nor flapping keeps changing. */
+/**
+ * Hysteresis for the failure detector: turns a series of probes of one process into a verdict of degraded or well. A
+ * brief hiccup does not change it, and a process that flaps is held degraded for longer each time.
+ */
 final class Suspicion {
     static final long DEGRADED_AFTER_NANOS = 400_000_000;
     static final long FIRST_HOLD_NANOS = 2_000_000_000;

@@ -3,7 +3,8 @@ package kestrel.state;
 import java.util.Map;
 
 /**
- * A process that has shards. Each keeps the memory of its largest book, so together they can fill it with few orders open.
+ * The memory of one matching process, as funds' admission control sees it. Each shard keeps the memory of its largest
+ * book, so together they can fill the process with few orders open.
  *
  * @param heapBytes what its shards may use
  * @param places by shard

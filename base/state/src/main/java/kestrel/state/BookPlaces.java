@@ -1,7 +1,7 @@
 package kestrel.state;
 
 /**
- * Rows of the tables of a shard.
+ * An amount of a shard's memory, counted in rows of its tables. Funds admits orders by it.
  *
  * @param orders resting orders
  * @param notes orders that are tracked or expire

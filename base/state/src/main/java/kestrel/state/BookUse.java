@@ -1,6 +1,9 @@
 package kestrel.state;
 
-/** The most that a shard has had at once, whose memory it keeps, and what it has now. */
+/**
+ * A shard's use of its tables. {@code made} is the most rows that it has had at once, whose memory it never gives back,
+ * and {@code taken} is those in use now.
+ */
 public record BookUse(BookPlaces made, BookPlaces taken) {
     public static final BookUse NONE = new BookUse(BookPlaces.NONE, BookPlaces.NONE);
 }

@@ -6,7 +6,10 @@ import kestrel.protocol.OrderState;
 import kestrel.protocol.Request;
 import kestrel.protocol.RequestOptions;
 
-/** What orders with options have beyond a plain order's record, by account and client order id. */
+/**
+ * A side table for the orders that have options: their labels, expiry times and filled values, by account and client
+ * order id. It keeps the row of a plain order small.
+ */
 public final class OrderNotes {
     private static final int FILLED_VALUE = 0;
     private static final int EXPIRES_AT = 1;

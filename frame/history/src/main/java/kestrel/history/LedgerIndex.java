@@ -10,7 +10,11 @@ import java.util.concurrent.ConcurrentSkipListSet;
 import kestrel.log.Folder;
 import org.jspecify.annotations.Nullable;
 
-/** The index files that follow on from the ledger's start, and from the end of each gap in it. One worker extends them while another searches. */
+/**
+ * The index by which an account's or an order's records are found without reading the whole ledger. It is a row of
+ * files, one for each {@link Stretch}, from the ledger's start and from the end of each gap in it. One worker extends
+ * it while another searches.
+ */
 final class LedgerIndex {
     static final long NOWHERE = -1;
 

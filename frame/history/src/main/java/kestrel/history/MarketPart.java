@@ -8,7 +8,10 @@ import kestrel.protocol.Decoder;
 import kestrel.protocol.ledger.TradeId;
 import org.jspecify.annotations.Nullable;
 
-/** The market's history in one part of the ledger. Listings are named by their pairs' ids. */
+/**
+ * The public trades and candles of one range of the ledger, whether they come from an index file or from a scan of the
+ * ledger itself. Queries for market history combine such parts. Listings are named by their pairs' ids.
+ */
 interface MarketPart {
     /** Every listing that traded in it has an id below this. */
     int pairLimit();

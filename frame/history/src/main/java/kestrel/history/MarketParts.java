@@ -14,7 +14,10 @@ import kestrel.protocol.Stamp;
 import kestrel.protocol.ledger.TradeId;
 import org.jspecify.annotations.Nullable;
 
-/** All of the market's history as one worker sees it: the index's files, the ledger's end beyond them, and what has been reversed. */
+/**
+ * One worker's view of all market history, for answering queries: the index's files, the trades at the ledger's end
+ * that have no file yet, and the trades that have been reversed. It caches what it has read.
+ */
 final class MarketParts {
     /** The most that is read for want of an index, which is three stretches. */
     private static final long MAX_UNINDEXED_BYTES = 3L << Stretch.OFFSET_BITS;

@@ -3,7 +3,10 @@ package kestrel.history;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 
-/** What the market's index keeps of each pair. Ordinals are stored. */
+/**
+ * The resolutions at which the market's index keeps a pair's history: single trades, and candles of a minute, an hour
+ * and a day. Ordinals are stored.
+ */
 enum Series {
     TRADES(0),
     MINUTES(TimeUnit.MINUTES.toMicros(1)),

@@ -2,5 +2,8 @@ package kestrel.history;
 
 import kestrel.log.Archive;
 
-/** A shard's part of the record of orders. */
+/**
+ * Where one shard's past orders are looked up: its archived log, and the index of which segments concern which accounts
+ * and orders.
+ */
 record ShardRecord(Archive archive, OrderIndex index) {}

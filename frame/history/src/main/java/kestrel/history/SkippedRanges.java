@@ -3,7 +3,10 @@ package kestrel.history;
 import java.util.ArrayList;
 import java.util.List;
 
-/** What a search has passed over. Another twin may have it, in which case the answer must not be given. */
+/**
+ * The places in a log that a search could not read, and skipped. Another twin may have them, and then the search's
+ * incomplete answer must not be given.
+ */
 final class SkippedRanges {
     private final List<Long> holes = new ArrayList<>();
     private boolean any;

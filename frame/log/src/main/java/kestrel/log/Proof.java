@@ -1,6 +1,9 @@
 package kestrel.log;
 
-/** What a log's files say about a cursor that came from outside the cluster. */
+/**
+ * The result of checking a cursor from outside the cluster, such as a client's, against a log's files: whether the log
+ * really has that checksum at that position.
+ */
 public enum Proof {
     GENUINE,
     FALSE,

@@ -4,7 +4,10 @@ import java.util.function.LongPredicate;
 import kestrel.platform.DiskFile;
 import kestrel.protocol.Bytes;
 
-/** What a log's files hold after the entries that can be read in turn. The later a kind, the more it shows. */
+/**
+ * What a log's files hold beyond the last entry that can be read in sequence. It tells a log that simply ends there
+ * from one whose later entries are cut off by damage. Each kind is stronger evidence of damage than the one before.
+ */
 public enum Remainder {
     NOTHING,
     /** Bytes that hold no entry. Repairing leaves them, where the damage was longer than the log. */

@@ -5,7 +5,10 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import kestrel.platform.DiskFile;
 import org.jspecify.annotations.Nullable;
 
-/** Pre-written files that wait to become segments. One thread adds them and another takes them. */
+/**
+ * A pool of pre-written files that become a log's next segments, so that appending and syncing need not allocate disk
+ * blocks. Trimmed segments are recycled into it. One thread adds files and another takes them.
+ */
 final class Spares {
     static final int PIECE_BYTES = 64 * 1024;
     private static final String SUFFIX = ".spare";

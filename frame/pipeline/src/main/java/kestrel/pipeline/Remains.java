@@ -7,7 +7,8 @@ import kestrel.protocol.Encoder;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What a copy has beyond a place that its archive cannot read.
+ * A replica's answer that its archive cannot be read at some position, with where its data goes on again. If every
+ * replica says so, the gap is lost, and readers skip to {@code next}.
  *
  * @param fileEnd where the bytes of that place's file end, whether or not they can be read
  * @param next the start of the next file in the archive, or of the log

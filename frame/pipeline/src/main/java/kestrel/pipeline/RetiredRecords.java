@@ -9,7 +9,10 @@ import java.util.Set;
 import kestrel.log.Cursor;
 import org.jspecify.annotations.Nullable;
 
-/** Where retired twins' archives start. After two moves they alone may have the older record, and a new twin learns of them late. */
+/**
+ * Asks a service's retired twins where their archives start, so that a new twin copies the older record from them
+ * before they delete it. After two moves they may be the only ones that have it, and a new twin learns of them late.
+ */
 final class RetiredRecords {
     private final Store<?> store;
     private final ArchiveRepairer repairer;

@@ -11,7 +11,7 @@ import kestrel.history.Search;
 import kestrel.pipeline.spec.ClusterSpec;
 
 /**
- * The slices of the funds logs that hold an order's requests.
+ * Finds the requests of one order in the funds logs and their archives, for {@code kestrel history}.
  *
  * @param unknownBefore the stamp from which every request has been searched, or zero if all in the period have
  */

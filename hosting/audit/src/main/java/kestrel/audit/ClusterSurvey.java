@@ -15,7 +15,8 @@ import kestrel.protocol.Listing;
 import kestrel.protocol.Sites;
 
 /**
- * What the processes said of themselves at about one moment.
+ * A snapshot of every process's status, from which a tool learns which replicas are reachable, how far each has come,
+ * and what has committed.
  *
  * @param processes by name, without those that could not be reached
  */

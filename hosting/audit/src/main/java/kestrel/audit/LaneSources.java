@@ -7,7 +7,10 @@ import kestrel.pipeline.stream.LaneCursors;
 import kestrel.protocol.Decoder;
 import kestrel.protocol.SliceReader;
 
-/** Which of its {@link Wiring#inputs} a lane reads, as a replay goes by their forks and handovers. */
+/**
+ * Tracks which upstream logs a lane reads while a tool replays it. A partition's fork opens a new one, and a handover
+ * to the order log closes one. The numbers are those of {@link Wiring#inputs}.
+ */
 public final class LaneSources {
     private final BitSet open = new BitSet();
 

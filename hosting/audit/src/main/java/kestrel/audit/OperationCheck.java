@@ -32,7 +32,10 @@ import kestrel.protocol.operate.SetPairState;
 import kestrel.protocol.operate.SetProtection;
 import org.jspecify.annotations.Nullable;
 
-/** Holds the ledger to what operators did: their keys, the terms that they set, their freezes and their reversals. */
+/**
+ * The part of the audit that checks the ledger against operators' actions: the keys that made them, the terms that they
+ * set, their freezes and their reversals.
+ */
 final class OperationCheck {
 
     /** A leader looks for a new version of the venue several times a second. */

@@ -14,7 +14,10 @@ import kestrel.state.Memory;
 import kestrel.state.RecordTable;
 import org.jspecify.annotations.Nullable;
 
-/** Holds the services' states at the cut, and the ledger, to each other. Amounts in its findings are units. */
+/**
+ * The audit's final comparison: funds' balances and locks, the shards' open orders, settlement's balances and the
+ * ledger's sums must all agree at the {@link Cut}. Amounts in its findings are units.
+ */
 final class Reconciliation {
     /** Everything as of one cut. The ledger is null if it could not be read to the end. */
     record States(

@@ -22,9 +22,10 @@ import kestrel.replication.OrderReceipt;
 import kestrel.runtime.LoopThread;
 
 /**
- * Finds a stamp at or after all that any client has been told, where every read of the ledger ends. A leader's commit is
- * no such stamp: followers may learn of a commit first, a leader may have been deposed, and partitions are not level. But
- * each committed entry is on two members, so of any two that have recovered, one has it.
+ * Finds where a read of the ledger must end in order to be linearizable: a stamp at or after everything that any client
+ * has been told. A leader's commit will not do: followers may learn of a commit first, a leader may have been deposed,
+ * and partitions are not level. So it reads from a quorum. Each committed entry is on two members, and of any two that
+ * have recovered, one has it.
  */
 final class ToldStamp {
     private static final int MAJORITY = ClusterSpec.MEMBERS / 2 + 1;

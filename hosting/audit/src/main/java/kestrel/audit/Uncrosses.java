@@ -19,8 +19,9 @@ import kestrel.protocol.client.Accounts;
 import kestrel.runtime.LoopThread;
 
 /**
- * Waits for the uncrosses that a read of the ledger must have whole. All trades of one bear the time of its start, but a long one is
- * booked in pieces under later stamps, so a period that is over can still gain rows.
+ * Makes a read of the ledger for a past period wait until any auction that began to uncross in that period has been
+ * booked in full. All trades of an uncross bear the time of its start, but a long one is booked in pieces under later
+ * stamps, so a period that is over can still gain rows.
  */
 final class Uncrosses {
     /** What a twin said. The time is that of the uncross which it is amid, or zero. */

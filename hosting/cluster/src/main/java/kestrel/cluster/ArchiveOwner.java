@@ -12,9 +12,10 @@ import kestrel.platform.Disk;
 import kestrel.runtime.FolderDisk;
 
 /**
- * The mark in an archive's {@code owner/} that says which site writes to it. Two sites have the same process names and the same log
- * positions, and after a forced promotion different entries there, so each would take the other's files for damage. The mark is the
- * name of an empty file. Calls block, and throw {@link UncheckedIOException} while the archive cannot be reached.
+ * Keeps the live site and its standby from sharing one archive, by a mark in the archive's {@code owner/} that says
+ * which site writes to it. The two sites have the same process names and log positions, and after a forced promotion
+ * different entries there, so each would take the other's files for damage. The mark is the name of an empty file.
+ * Calls block, and throw {@link UncheckedIOException} while the archive cannot be reached.
  */
 public final class ArchiveOwner {
     static final String FOLDER = "owner";

@@ -16,8 +16,8 @@ import kestrel.protocol.Key;
 import kestrel.runtime.FolderDisk;
 
 /**
- * Which storage an archive is, and where one machine finds it. A copy of its files has another birth, and an image of its disk another
- * address, machine or device.
+ * Identifies the physical storage of an archive, so that it can be told from a copy. A copy of its files has another
+ * birth time, and an image of its disk another address, machine or device. A {@link WatchMark} names one.
  *
  * @param birth when the file system last changed the inode of the {@link ArchiveOwner}'s mark
  * @param address a bucket's, or {@code HOST:PATH} for a network mount. Empty for a machine's own disk

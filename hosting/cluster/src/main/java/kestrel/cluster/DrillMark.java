@@ -7,7 +7,11 @@ import kestrel.protocol.History;
 import kestrel.protocol.Rulebook;
 import kestrel.runtime.FolderDisk;
 
-/** Says that a restored venue is a rehearsal, in its folder and in its archive, which may lie on the real venue's storage. */
+/**
+ * The marker files which say that a restored venue is only a rehearsal ({@code restore --drill}), so that it is never
+ * taken for the real venue's successor. One is in its folder, and one in its archive, which may lie on the real venue's
+ * storage.
+ */
 public final class DrillMark {
     private static final String IN_ARCHIVE = "drill";
 

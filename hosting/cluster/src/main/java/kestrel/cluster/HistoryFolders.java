@@ -10,8 +10,9 @@ import kestrel.protocol.History;
 import kestrel.runtime.FolderDisk;
 
 /**
- * A restored venue archives in a folder of its own within the archive's storage. It uses its logs' positions again, so beside
- * the old history's files it could store nothing, or would take them for damage.
+ * Names and finds the archive folder of each history within an archive's storage. A restored venue uses its logs'
+ * positions again, so it needs a folder of its own: beside the old history's files it could store nothing, or would
+ * take them for damage.
  */
 public final class HistoryFolders {
     private static final String PREFIX = "history-";

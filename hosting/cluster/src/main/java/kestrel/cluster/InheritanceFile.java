@@ -18,7 +18,11 @@ import kestrel.bucket.BucketSpec;
 import kestrel.platform.Disk;
 import kestrel.runtime.FolderDisk;
 
-/** {@code credentials/inherited.toml}: the old archives, and the folders in them, that a restore left for its venue to copy. */
+/**
+ * Reads and writes {@code credentials/inherited.toml}. A restore does not wait to copy the whole old archive. It lists
+ * there the old archives, and the folders in them, that the restored venue is to copy in the background. See
+ * {@link RestoredArchiveDisk}.
+ */
 public final class InheritanceFile {
     static final String NAME = "inherited";
     static final String LEFT_OUT = "left_out";

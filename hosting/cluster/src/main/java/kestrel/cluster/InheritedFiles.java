@@ -29,9 +29,10 @@ import kestrel.platform.Disk;
 import kestrel.platform.DiskFile;
 
 /**
- * The files of earlier archives that a new history shares with them: in each folder, those that are numbered below a limit. A
- * segment ends at that limit, since what follows may have been undone. An archive that cannot be reached counts as empty, since the
- * new venue must outlive it. Calls block, and may come from any thread.
+ * A read-only view of the old archives' files that a restored venue shares with the history before it: in each folder,
+ * those numbered below a limit. A segment is cut at that limit, since the restore may have undone what follows. An
+ * archive that cannot be reached counts as empty, since the new venue must outlive it. Calls block, and may come from
+ * any thread.
  */
 public final class InheritedFiles {
     private static final Pattern NUMBERED = Pattern.compile("00[0-9]{18}\\.(segment|snapshot|index|market[0-9])");

@@ -12,7 +12,10 @@ import java.util.stream.IntStream;
 import kestrel.cluster.StatusProbe.Answers;
 import kestrel.pipeline.spec.ProcessSpec;
 
-/** Tells a slow process from one that is gone. The system takes a connection for it, however busy it is. */
+/**
+ * Tells a process that is slow to answer from one that is gone, by opening a TCP connection to its port. The kernel
+ * accepts that for a running process, however busy it is.
+ */
 final class Listeners {
     private static final int CONNECT_MILLIS = 1000;
 

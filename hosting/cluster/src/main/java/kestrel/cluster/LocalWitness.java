@@ -11,8 +11,9 @@ import kestrel.protocol.payout.PayoutWitness;
 import kestrel.runtime.FolderDisk;
 
 /**
- * The witness that {@code init} makes beside the folder of a cluster on one host. Its name binds it to that machine and inode, so a
- * copy, from which a second venue could pay, counts as lost.
+ * The default witness (the storage of the payout log) of a cluster on one host: a folder that {@code init} makes beside
+ * the cluster's. Its name binds it to that machine and inode, so a copy, from which a second venue could pay, counts as
+ * lost.
  */
 public final class LocalWitness {
     private static final Pattern NAME = Pattern.compile("(/.*) \\(only at machine \\p{XDigit}+, inode \\d+\\)");

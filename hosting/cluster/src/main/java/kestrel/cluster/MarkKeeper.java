@@ -21,9 +21,12 @@ import kestrel.replication.watch.ArchiveMark;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Keeps a funds member's {@link WatchMark} true. An archive that was copied to other storage brings along the mark of the original, where
- * a notice would now stop nothing. So the member takes no part until that has been taken back: by itself if it reaches the original, and
- * otherwise by the operator. Storage that the operator has given up for lost may yet come back, so the member goes on trying that.
+ * Writes a funds member's {@link WatchMark} to its archive, and withdraws those that it left elsewhere. This serves
+ * venues under the rules of release 0.6.0, which a restore fences by a notice in the archive.
+ *
+ * <p>An archive that was copied to other storage leaves a mark in the original, where a notice would now stop nothing.
+ * So the member takes no part until that mark is withdrawn: by itself if it reaches the original, and otherwise by the
+ * operator. Storage that the operator has given up for lost may yet come back, so the member goes on trying that.
  */
 final class MarkKeeper implements ArchiveMark {
     /** Well short of the silence after which the member's own archive counts as away. */

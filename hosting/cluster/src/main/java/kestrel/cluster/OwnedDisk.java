@@ -5,7 +5,11 @@ import kestrel.log.EndNotices;
 import kestrel.platform.Disk;
 import kestrel.platform.DiskFile;
 
-/** An archive that fails, as if it were away, while it is another site's. Nothing opens a file before it has listed the folder. */
+/**
+ * Wraps an archive's disk so that it fails, as if it were unreachable, while its {@link ArchiveOwner} mark names
+ * another site. Reads are checked only when a folder is listed, which is enough since nothing opens a file before
+ * listing its folder.
+ */
 record OwnedDisk(Disk disk, ArchiveOwner owner) implements Disk {
     @Override
     public DiskFile open(String path) {

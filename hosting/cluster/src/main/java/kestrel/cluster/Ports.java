@@ -8,7 +8,10 @@ import java.util.List;
 import java.util.concurrent.locks.LockSupport;
 import kestrel.platform.Address;
 
-/** The system drops a dying process's lock before it closes its sockets, so a quick successor can find its ports still taken. */
+/**
+ * Waits at a process's start until its ports are free. The kernel drops a dying process's file lock before it closes
+ * its sockets, so a quick restart can otherwise find them still taken.
+ */
 public final class Ports {
     private static final int TRIES = 100;
     private static final long GAP_NANOS = 30_000_000;

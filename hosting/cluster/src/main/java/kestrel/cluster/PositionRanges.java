@@ -8,7 +8,10 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 
-/** The positions of a log that some files hold, however those are cut. */
+/**
+ * A set of ranges of log positions, merged where they touch. It records what an archive's files hold, whichever way the
+ * log was cut into files.
+ */
 public final class PositionRanges {
     private static final Pattern ONE = Pattern.compile("([0-9]{1,18})-([0-9]{1,18})");
 

@@ -12,7 +12,10 @@ import kestrel.replication.site.SitePlanner;
 import kestrel.replication.site.SiteStatus;
 import kestrel.replication.site.SiteStatus.Part;
 
-/** What one site's funds members say of the two sites, taken together. There is at least one. */
+/**
+ * Combines the {@link SiteStatus} answers of one site's funds members into one view of the live site and its standby,
+ * for the {@code standby} and {@code status} commands. It has at least one answer.
+ */
 public record SitesView(List<SiteStatus> members) {
     public static final String ONLY_FOLLOWS =
             "this site is a standby, which only follows; give --dir the live site's folder";

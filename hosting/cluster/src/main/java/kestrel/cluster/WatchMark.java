@@ -7,7 +7,8 @@ import kestrel.protocol.Decoder;
 import kestrel.protocol.Encoder;
 
 /**
- * One machine's promise, as a funds member, to look for notices in one spot.
+ * A record in an archive by which one funds member promises to poll that very storage for the notice that ends its
+ * venue. A restore by release 0.6.0 reads the marks to learn whether a notice there is sure to stop the old cluster.
  *
  * @param home the cluster's folder on that machine
  * @param promotedMicros when its site took the venue over, or zero

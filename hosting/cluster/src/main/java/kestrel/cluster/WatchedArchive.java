@@ -16,8 +16,9 @@ import kestrel.protocol.Key;
 import kestrel.runtime.FolderDisk;
 
 /**
- * An archive, with the {@link WatchMark}s which show that a cluster's funds members look for notices in this very one. Calls block, and
- * throw {@link UncheckedIOException} while the archive cannot be reached.
+ * Reads and writes the {@link WatchMark}s in an archive, which show that a cluster's funds members poll this very
+ * storage for the notice that ends them. Calls block, and throw {@link UncheckedIOException} while the archive cannot
+ * be reached.
  */
 final class WatchedArchive {
     static final String FOLDER = "watched";

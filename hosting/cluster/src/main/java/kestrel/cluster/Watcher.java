@@ -1,6 +1,9 @@
 package kestrel.cluster;
 
-/** One of a venue's clusters, as its cluster file names it. Its funds members watch their archive for the notice that ends it. */
+/**
+ * Identifies one of a venue's clusters by its history and its site. {@link WatchMark}s are filed under it, since
+ * several clusters may have used one archive.
+ */
 record Watcher(long history, int site) {
     static Watcher of(ClusterFile file) {
         return new Watcher(file.history(), file.site());

@@ -8,7 +8,10 @@ import kestrel.protocol.operate.RetireBatch;
 import kestrel.state.RetiredBatches;
 import org.jspecify.annotations.Nullable;
 
-/** Carries the funds machine's questions to the process's thread, which alone may use links, and the answers back. */
+/**
+ * Passes the funds machine's lookups of old transfer batches to the process's thread, and the answers back. The machine
+ * may run on an offload thread, but only the process's thread may use the links that reach the ledger.
+ */
 final class BatchLookups implements RetiredBatches {
     private record Errand(RetireBatch.Digest id, long throughStamp, Consumer<@Nullable Retirements> answer) {}
 

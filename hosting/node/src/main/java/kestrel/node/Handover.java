@@ -8,8 +8,9 @@ import kestrel.pipeline.mesh.MessageType;
 import kestrel.protocol.Encoder;
 
 /**
- * Offers a retired twin's files to the twins that now hold the service, until all of them are whole. The twin that
- * stayed may have damage that nobody had noticed when this one was replaced.
+ * Decides when a twin that has been moved off this process may delete its files. It offers them to the twins that now
+ * hold the service, until each reports its own replica as verified. The twin that stayed may have damage that nobody
+ * had noticed when this one was replaced.
  */
 final class Handover {
     private static final long ROUND_NANOS = 200_000_000;

@@ -12,7 +12,10 @@ import kestrel.protocol.Pair;
 import kestrel.settlement.SettlementMachine;
 import kestrel.state.DerivedMachine;
 
-/** Figures that the machines keep anyway, so that counting costs a request nothing. */
+/**
+ * Reports the metrics of a shard or of settlement, such as open orders, trades and assets held. It reads figures that
+ * the state machines keep anyway, so metrics cost a request nothing.
+ */
 final class MachineVitals {
     private MachineVitals() {}
 

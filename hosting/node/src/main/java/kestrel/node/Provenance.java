@@ -29,8 +29,8 @@ import kestrel.replication.StoredVenue;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Keeps files of another history out. A restore keeps the cluster's id, so files from before it look like the cluster's own,
- * and may have the later term and the longer log.
+ * Keeps a process from serving data from before a restore. A restore keeps the cluster's id, so the old history's files
+ * look like the cluster's own, and may have the later term and the longer log.
  *
  * <p>So each file has its history's tag. Files without it may be from before an upgrade or a new secret, unless the cluster file
  * names a history. Their folder serves nobody until the members of partition 0 have shown its history to be the venue's.

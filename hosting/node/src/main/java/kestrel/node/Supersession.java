@@ -13,9 +13,10 @@ import kestrel.pipeline.spec.Role;
 import kestrel.protocol.Encoder;
 
 /**
- * Stops a process that has been replaced. What it has heard may be from before its own enrolment, so it waits for the word of a
- * leader. That may be its own successor, which it does not watch, and so asks. A member of a later group also waits for one of
- * that group, since those alone may know of a move that is not logged yet.
+ * Stops a process whose name now belongs to another machine, with a message that says so. What it has heard may be from
+ * before its own enrolment, so it first waits for a leader to confirm that. The leader may be its own replacement,
+ * which it does not watch, and so asks. A member of any partition but the first also waits for one of its own group,
+ * since only those may know of a move that is not logged yet.
  */
 final class Supersession {
     private final Mesh mesh;

@@ -6,7 +6,10 @@ import kestrel.pipeline.mesh.Mesh;
 import kestrel.pipeline.mesh.MessageType;
 import kestrel.protocol.Encoder;
 
-/** A process's own note that it has been told that it can stop, for when no leader can log that, as at a standby. */
+/**
+ * Keeps in memory the leases by which this process may be stopped for maintenance, for when no leader can log them, as
+ * at a standby site. A command asks the processes that cover for one before it stops that one.
+ */
 final class UnloggedLeases {
     private UnloggedLeases() {}
 

@@ -16,7 +16,10 @@ import kestrel.pipeline.Store;
 import kestrel.protocol.Stamp;
 import org.jspecify.annotations.Nullable;
 
-/** What a funds log had committed when its site stopped, as its members' disks and its archive show it. */
+/**
+ * Reads what a funds log had committed when its site stopped, from its members' disks and its archive. After a forced
+ * promotion, that shows which entries the standby never got.
+ */
 final class AbandonedLog {
     private static final int BLOCK_BYTES = 1 << 20;
 

@@ -18,8 +18,9 @@ import kestrel.runtime.FolderDisk;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Stands in for the funds partitions that are away while a backup is taken. An earlier backup has their snapshots, and the order log
- * has every batch since that any other service has seen. With no earlier backup they start from their first entries, which the archive has.
+ * Lets a backup be taken while some funds partitions are down, by rebuilding their part of it. An earlier backup has
+ * their snapshots, and the order log has a copy of every batch since that any other service has seen. With no earlier
+ * backup they start from their first entries, which the archive has.
  */
 final class AbsentPartitions {
     private static final int READ_BYTES = 1 << 20;

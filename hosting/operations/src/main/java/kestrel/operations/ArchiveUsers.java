@@ -13,7 +13,10 @@ import kestrel.pipeline.mesh.MessageType;
 import kestrel.protocol.Encoder;
 import kestrel.runtime.FolderDisk;
 
-/** Which archives some processes use, by their own word. The files on a command's host may be only a copy. */
+/**
+ * Finds out which processes use the archive that a command sees on its own host, since that folder may be only a copy.
+ * Each process is asked to write an {@link ArchiveSign}, and this looks for it.
+ */
 final class ArchiveUsers {
     private final ClusterFolder here;
     private final boolean hasBucket;

@@ -11,7 +11,10 @@ import kestrel.protocol.Stamp;
 import kestrel.protocol.Trade;
 import kestrel.state.DerivedMachine;
 
-/** What shards had put off at a cut of the funds log, such as the rest of an uncross. The venue that goes on from there does it too. */
+/**
+ * The trades and events that shards still owed at a cut of the funds log, such as the rest of a long uncross. A venue
+ * that goes on from that cut makes them again by itself, so they are left out of its list of {@link Losses}.
+ */
 final class BegunWork {
     /** Tells a trade from any other that a site might make under its number. */
     private record Match(

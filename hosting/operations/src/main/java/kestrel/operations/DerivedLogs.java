@@ -12,7 +12,10 @@ import kestrel.pipeline.mesh.MessageType;
 import kestrel.pipeline.spec.ServiceNames;
 import kestrel.protocol.Encoder;
 
-/** The lanes' logs and the ledger, as witnesses of what funds had committed. Each is read from its furthest copy. */
+/**
+ * Reads the shards' logs, the transfer lane and the ledger from a damaged cluster, each from its longest replica. They
+ * are evidence of what funds had committed, where funds' own logs are lost.
+ */
 record DerivedLogs(Site site, ClusterSurvey survey) {
     private static final Comparator<SnapshotHeader> BY_END =
             Comparator.comparingLong(header -> header.output().position());

@@ -39,7 +39,11 @@ import kestrel.protocol.Origin;
 import kestrel.protocol.Stamp;
 import kestrel.runtime.FolderDisk;
 
-/** What the old archives hold from before a backup's logs: the ledger, and the record of orders with its checkpoints. */
+/**
+ * Hands the old archives' records to a restored venue or a new standby: the ledger, and the record of orders with its
+ * checkpoints, from before the backup's own logs. It checks that each belongs to the backup's history, and reports what
+ * is missing.
+ */
 final class EarlierRecord {
     private static final int READ_BYTES = 1 << 20;
 

@@ -8,7 +8,11 @@ import kestrel.protocol.Decoder;
 import kestrel.protocol.Encoder;
 import kestrel.protocol.operate.SetIsolated;
 
-/** Keeps funds from moving twins for isolated shards, since a process that has just been emptied is where it would put them. */
+/**
+ * Turns the isolation of busy shards off while a command empties a process, and on again afterwards. Funds would
+ * otherwise move twins straight onto the process that has just been emptied. A file lets the rerun of an interrupted
+ * command finish.
+ */
 final class IsolationPause {
     /** The shards to isolate again, for the rerun of a command that was interrupted. */
     private static final String FILE = "paused-isolation";

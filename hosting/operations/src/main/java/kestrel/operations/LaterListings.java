@@ -12,7 +12,10 @@ import kestrel.protocol.operate.ListAsset;
 import kestrel.protocol.operate.ListPair;
 import kestrel.protocol.operate.Operation;
 
-/** Adds to a listing the assets and pairs that logs show to have been listed, for their names and sizes. Repeats do nothing. */
+/**
+ * Rebuilds a listing by adding the assets and pairs that logs show to have been listed later, so that a report of
+ * losses can give their names and sizes. Adding one twice does nothing.
+ */
 final class LaterListings {
     private final LedgerReader ledger = new LedgerReader();
     private Listing listing;

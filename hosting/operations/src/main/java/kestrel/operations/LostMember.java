@@ -13,8 +13,9 @@ import kestrel.protocol.Decoder;
 import kestrel.protocol.Encoder;
 
 /**
- * Gives a process its address when an operator's action cannot: its partition has no leader until it hears from that
- * member, or no gateway is left to carry the action.
+ * Tells the surviving funds members directly where a lost process's replacement runs. The usual way, an operator's
+ * action in the log, may be closed: the partition may have no leader until that member is back, or no gateway may be
+ * left to carry the action.
  */
 final class LostMember {
     private LostMember() {}

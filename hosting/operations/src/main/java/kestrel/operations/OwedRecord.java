@@ -22,7 +22,8 @@ import kestrel.pipeline.spec.Tuning;
 import kestrel.protocol.Encoder;
 
 /**
- * What the old archives should have of one log from before a backup. Their files cannot tell whether older ones expired or were lost.
+ * For a restore: what the old archives should hold of one log from before the backup, by the backup's inventory, and
+ * where they fall short of that. Their files alone cannot tell whether older ones expired or were lost.
  *
  * @param missingAt the first position of that which they lack
  */

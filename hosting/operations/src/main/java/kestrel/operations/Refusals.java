@@ -6,9 +6,10 @@ import java.util.Optional;
 import kestrel.replication.site.SiteStatus;
 
 /**
- * Judges when the answers to a request about the two sites are a failure. Any one member of a standby can begin a promotion, so once
- * one has taken that request, another's refusal does not mean that the venue stays. And the live site hears of the standby's state later
- * than the command does, so its first refusal of a standby that has just said that it is ready is not final either.
+ * Decides when a {@code standby} command should fail, given the refusals that funds members answer it with. Any one
+ * member of a standby can begin a promotion, so once one has accepted, another's refusal is not final. Nor is the live
+ * site's first refusal of a standby that has just said that it is ready, since the live site hears that later than the
+ * command does.
  */
 final class Refusals {
     private final boolean ofPromotion;

@@ -9,8 +9,8 @@ import kestrel.cluster.ThisMachine;
 import kestrel.pipeline.spec.ProcessSpec;
 
 /**
- * Tells a standby's members of the addresses that this host's cluster file has changed. They read their own files only at their start,
- * and can log nothing until the site is promoted.
+ * When {@code up} starts a standby's process on a new machine, tells the standby's running members its new address.
+ * They read their own cluster files only at their start, and can log nothing until the site is promoted.
  */
 public final class StandbyMoves {
     private StandbyMoves() {}

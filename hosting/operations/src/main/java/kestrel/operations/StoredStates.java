@@ -16,7 +16,10 @@ import kestrel.log.Folder;
 import kestrel.pipeline.mesh.MessageType;
 import kestrel.protocol.Encoder;
 
-/** The audit of an archive's backups and checkpoints. Those that the command's host cannot see, a process on their own host reads. */
+/**
+ * The part of {@code audit} that verifies the backups and checkpoints in the archive. An archive that the command's
+ * host cannot see is read by a process on its own host.
+ */
 public final class StoredStates {
     private static final String SUBJECT = "the backups and checkpoints";
 

@@ -11,8 +11,9 @@ import kestrel.protocol.Decoder;
 import kestrel.protocol.Encoder;
 
 /**
- * One command's leases to stop that their holders keep, since no leader can log them. Each asker takes its lease before it looks
- * for a rival's, so of two that ask at once, at least one sees the other.
+ * Mutual exclusion for planned stops where no leader can log a lease, as at a standby site. Each process keeps its own
+ * lease in memory. A command takes the lease before it looks for a rival's, so of two that ask at once, at least one
+ * sees the other.
  */
 final class UnloggedPermits {
     private final Site site;

@@ -9,8 +9,9 @@ import kestrel.protocol.Request;
 import kestrel.state.Lookahead;
 
 /**
- * Gathers what a group of changes will touch, and fetches it table by table, since orders name the other records. Any thread may gather, but for
- * what has to do with receipts.
+ * Hides cache misses in funds' large tables. It gathers the keys that a group of requests or changes will touch, and
+ * loads their rows together, table by table, before the work is done one by one. Orders go first, since their rows name
+ * the other records. It changes no state. Any thread may gather, except for receipts.
  */
 public final class Prefetch {
     private final FundsState state;

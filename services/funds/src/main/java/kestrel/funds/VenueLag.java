@@ -6,7 +6,11 @@ import java.util.Set;
 import kestrel.protocol.Reason;
 import org.jspecify.annotations.Nullable;
 
-/** Partition 0 decides the venue, and a gateway may show clients a version that this partition has yet to take. */
+/**
+ * Prevents a wrong final rejection while this partition's configuration is out of date. Partition 0 decides the venue's
+ * configuration, so a gateway may already show clients a new pair, or an unfrozen account, that this partition has yet
+ * to hear of. A rejection for such a reason becomes the refusal {@code not_ready}, which the client may retry.
+ */
 public final class VenueLag {
     private static final Set<Reason> FROM_THE_VENUE = EnumSet.of(
             Reason.UNKNOWN_PAIR,

@@ -2,7 +2,11 @@ package kestrel.funds;
 
 import java.util.ArrayDeque;
 
-/** Gives everything that waits a turn whenever its condition may have changed, a bounded amount of work at a time. */
+/**
+ * A funds leader's cooperative scheduler, for requests and calls that must wait and for long jobs such as sweeps of a
+ * table. It polls each waiter when something may have changed, within a budget of work for each turn, so that none
+ * holds up new orders. It also keeps the leader's running time, by which waits expire.
+ */
 public final class Waiters {
     /** In requests, rows or checks of a waiter: under a millisecond. */
     private static final int BUDGET = 1024;

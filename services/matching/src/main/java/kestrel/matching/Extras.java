@@ -14,7 +14,10 @@ import kestrel.state.OrderNotes;
 import kestrel.state.PartFills;
 import kestrel.state.Rules;
 
-/** What a shard keeps for orders with options: their notes, expiry times and conditions. A plain order is here only while it is partly filled. */
+/**
+ * A shard's side tables for orders with options: their labels, expiry times and conditions. They keep a plain order's
+ * row in {@link Books} small. A plain order is here only while it is partly filled, for the value of its fills.
+ */
 final class Extras {
     /** The traits of an order that has. */
     static final int ANY = Traits.TRACKED | Traits.EXPIRES;

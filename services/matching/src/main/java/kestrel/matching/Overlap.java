@@ -7,8 +7,9 @@ import kestrel.state.LongArray;
 import kestrel.state.Memory;
 
 /**
- * The part of each side of a collecting book that the other side has reached. Its orders are put in {@link OwnOrders}, for the
- * self-trade rule. So an auction costs nothing for the depth that nobody crosses, and continuous trading nothing at all.
+ * Supports self-trade prevention in an auction. It tracks the part of each side of the book that crosses the other
+ * side, and indexes only those orders by account, in {@link OwnOrders}. So an auction costs nothing for the depth that
+ * nobody crosses, and continuous trading nothing at all.
  *
  * <p>An order is put there before any that crosses it joins, and after those ahead of it in its queue. So of two orders that
  * cross or share a price, the earlier is always the first to have arrived there.

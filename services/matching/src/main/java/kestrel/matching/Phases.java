@@ -9,7 +9,10 @@ import kestrel.state.LongArray;
 import kestrel.state.Memory;
 import kestrel.state.PairRegistry;
 
-/** Each pair's {@link Phase}. It reports each change, under the pair's next sequence number. */
+/**
+ * Holds each pair's trading {@link Phase}, such as continuous trading, an auction or a breaker's pause. It writes each
+ * change to the shard's log, under the pair's next sequence number.
+ */
 final class Phases {
     private static final int PHASE = 0;
     private static final int PAUSE_END = 1;

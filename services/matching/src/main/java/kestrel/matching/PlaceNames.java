@@ -6,7 +6,10 @@ import kestrel.state.LongArray;
 import kestrel.state.Memory;
 import kestrel.state.Rules;
 
-/** The {@linkplain kestrel.protocol.PublicIds public id} of each order in {@link Books}, by its slot. */
+/**
+ * Gives each resting order the {@linkplain kestrel.protocol.PublicIds public id} by which order-by-order market data
+ * names it without revealing its owner, and keeps that by the order's slot in {@link Books}.
+ */
 final class PlaceNames {
     // Of a pair: the last id that was counted out, the request that did so, and the last before that request.
     private static final int LAST = 0;

@@ -11,8 +11,9 @@ import kestrel.state.LongArray;
 import kestrel.state.Memory;
 
 /**
- * Ends the orders, stops and quotes of accounts that are {@link kestrel.protocol.LaneRecord#STRANDED}. That is so rare that it searches all
- * the books, and no order pays for an index by account.
+ * Cancels the orders, stops and quotes of accounts whose cancel-on-disconnect timers came due while their funds
+ * partition was down (see {@link kestrel.protocol.LaneRecord#STRANDED}). That is so rare that it scans all the books,
+ * in bounded pieces, and no order pays for an index by account.
  */
 final class StrandedOrders {
     private final Books books;

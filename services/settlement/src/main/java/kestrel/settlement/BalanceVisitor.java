@@ -1,6 +1,6 @@
 package kestrel.settlement;
 
-/** Amounts are in units. */
+/** Receives settlement's balances one by one, as a tool lists them. Amounts are in units. */
 @FunctionalInterface
 public interface BalanceVisitor {
     void balance(long account, int asset, long total);

@@ -5,8 +5,9 @@ import kestrel.state.Memory;
 import kestrel.state.RecordTable;
 
 /**
- * The multiples of 2^64 that a balance's figures lack. All accounts together hold less than 2^63 units, but funds hears of
- * trades lane by lane, so for a while it can count one holding many times as locked or unsettled.
+ * The overflow words of balances: the multiples of 2^64 that a balance's 64-bit figures lack. It is nearly always
+ * empty. All accounts together hold less than 2^63 units, but funds hears of trades shard by shard, so for a while it
+ * can count one holding many times as locked or unsettled.
  */
 final class Carries {
     private final RecordTable carries;

@@ -12,7 +12,11 @@ import kestrel.protocol.payout.Payout;
 import kestrel.protocol.payout.PayoutRecord;
 import kestrel.state.Rules;
 
-/** The changes that move money which the ledger has yet to post: trades and transfers, and then their settlement. */
+/**
+ * Applies trades, fees and transfers to funds' balances, where the money counts as unsettled until the ledger has
+ * posted it, and then applies that settlement. The leader and its followers make the same calls, and nothing here
+ * decides anything.
+ */
 public final class Movements {
     private final FundsState state;
     private final Balances balances;

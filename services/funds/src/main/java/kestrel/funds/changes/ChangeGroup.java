@@ -5,7 +5,10 @@ import kestrel.funds.Prefetch;
 import kestrel.protocol.Request;
 import kestrel.state.Lookahead;
 
-/** Decoded changes that are fetched for, and made, together. Each takes its numbers, and an accepted one its request, from the front of what is left. */
+/**
+ * A reusable buffer of decoded {@link Change}s, whose rows a follower prefetches together before it applies them. Each
+ * change takes its numbers, and an accepted one its request, from the front of what is left.
+ */
 final class ChangeGroup {
     static final int CAPACITY = Lookahead.GROUP;
 

@@ -7,7 +7,10 @@ import kestrel.protocol.Rulebook;
 import kestrel.state.Memory;
 import kestrel.state.RecordTable;
 
-/** The accounts whose orders a freeze has yet to cancel. That is owed even if the freeze has been lifted since. */
+/**
+ * The replicated set of frozen accounts whose resting orders have yet to be cancelled, so that a new leader finishes
+ * the job. An account stays here even if its freeze has been lifted since.
+ */
 public final class Clearings {
     private final RecordTable accounts;
 

@@ -9,7 +9,10 @@ import kestrel.state.LongArray;
 import kestrel.state.Memory;
 import kestrel.state.RecordTable;
 
-/** What became of the latest operations, for resends, and which trades have ever been reversed. */
+/**
+ * Makes operators' actions idempotent: remembers the outcome of the latest ones, by key and id, so that a retry gets
+ * the same answer. It also remembers for good which trades have been reversed, so that none is reversed twice.
+ */
 public final class Decisions {
     public static final long UNDECIDED = -1;
     public static final int REMEMBERED = 1 << 16;

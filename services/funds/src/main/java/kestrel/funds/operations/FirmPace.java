@@ -4,7 +4,10 @@ import java.util.HashMap;
 import java.util.Map;
 import kestrel.funds.Waiters;
 
-/** Paces the versions of the venue that each firm's key makes. Every one is logged whole, and taken by every process. */
+/**
+ * A rate limit on the freezes and unfreezes of each firm's key. Each makes a new version of the venue's configuration,
+ * which is logged whole and sent to every process, so one firm could otherwise slow the whole venue.
+ */
 final class FirmPace {
     /** What a version costs beside its bytes. */
     private static final long VERSION_BYTES = 8192;

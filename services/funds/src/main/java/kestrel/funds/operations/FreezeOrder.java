@@ -12,8 +12,8 @@ import java.util.stream.Stream;
 import kestrel.funds.Waiters;
 
 /**
- * Keeps each account's freezes and unfreezes in the order in which this leader first saw them. Those that are put off are tried
- * again and again by their clients, in any order.
+ * Keeps each account's freezes and unfreezes in the order in which this leader first saw them. Clients retry those that
+ * were put off, in any order, so a freeze could otherwise land after the unfreeze that was meant to lift it.
  */
 final class FreezeOrder {
     /** Of each key, and of each of the two kinds. */

@@ -4,7 +4,10 @@ import kestrel.protocol.Phase;
 import kestrel.state.LongArray;
 import kestrel.state.Memory;
 
-/** Each pair's {@link Phase}, as its shard last reported it. */
+/**
+ * Funds' replicated copy of each pair's trading {@link Phase}, as its shard last reported it, with the end of any
+ * circuit breaker's pause. Funds uses it to turn orders down early, and to prompt a shard when a pause has run out.
+ */
 public final class PairPhases {
     private static final int PHASE = 0;
     private static final int PAUSE_END = 1;

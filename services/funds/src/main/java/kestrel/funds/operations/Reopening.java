@@ -6,7 +6,10 @@ import kestrel.protocol.Venue;
 import kestrel.state.LongArray;
 import kestrel.state.Memory;
 
-/** Whether the venue has begun a new history, and not opened since. */
+/**
+ * Replicated state that says whether the venue has been restored or promoted by force, and has not opened for trading
+ * since. During that halt operators book what a restore undid, and a {@link Takeover} cancels unwatched orders.
+ */
 public final class Reopening {
     private static final long RESTORED = 1;
     private static final long PROMOTED = 2;

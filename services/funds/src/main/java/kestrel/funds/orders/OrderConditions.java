@@ -9,7 +9,10 @@ import kestrel.state.LongArray;
 import kestrel.state.Memory;
 import kestrel.state.RecordTable;
 
-/** The {@link Conditions} of the {@link Orders} that are icebergs, or have yet to be triggered. No other order ever looks here on its way. */
+/**
+ * The {@link Conditions} (stop price, trail, displayed size) of those {@link Orders} that are icebergs or have yet to
+ * be triggered. They have a table of their own, so that a plain order's row stays small and never looks here.
+ */
 public final class OrderConditions {
     // As the order was accepted, or as its shard last confirmed them.
     private static final int TRIGGER = 0;

@@ -18,7 +18,11 @@ import kestrel.state.Memory;
 import kestrel.state.PartFills;
 import kestrel.state.RecordTable;
 
-/** Orders from their acceptance until their {@code done} is fed back, so a superset of the books. */
+/**
+ * Funds' table of open orders, by account and client order id, with the terms from which each one's lock is worked out.
+ * An order is here from its acceptance until its shard's {@code done} has been fed back, so this is a superset of the
+ * books.
+ */
 public final class Orders {
     /** The slots of the paid asset's balance (high half) and of its {@link Stakes} (low half). See {@link Lookahead#addSlotsNamedBy}. */
     private static final int SLOTS = 0;

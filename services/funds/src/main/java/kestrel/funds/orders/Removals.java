@@ -13,7 +13,10 @@ import kestrel.protocol.Stamp;
 import kestrel.state.LeaderContext;
 import org.agrona.collections.Long2LongHashMap;
 
-/** Sends the shards the removals by which the venue takes orders off the books. Each order needs only one. */
+/**
+ * Sends the shards the cancels that the venue itself makes: for expiry, mass cancels, freezes and cancel on disconnect.
+ * It sends each order only one, and paces large numbers, so that other traders' requests never queue behind them.
+ */
 public final class Removals {
     /** The most that are sent at once, which bounds a batch and the leader's pause. */
     public static final int MAX_AT_ONCE = 1 << 17;

@@ -7,7 +7,10 @@ import kestrel.funds.Waiters;
 import kestrel.protocol.Reason;
 import kestrel.protocol.funds.Reply;
 
-/** Holds each answer about a withdrawal until the witness has every withdrawal that came before the answer. */
+/**
+ * Holds back the confirmation of a withdrawal until the payout log in the witness has every withdrawal up to it. A
+ * restored venue then knows of each payout that was confirmed, and cannot pay it again.
+ */
 public final class HeldAnswers {
     /** A standby may hold the witness's records up for hours. The oldest answers are then dropped, whose callers have long given up. */
     private static final int MAX_HELD = 16_384;

@@ -16,7 +16,10 @@ import kestrel.state.LeaderContext;
 import kestrel.state.RecordTable;
 import org.jspecify.annotations.Nullable;
 
-/** Lists and books the payouts that a restore undid. One whose account is short stays as it is, so any order with lost deposits works. */
+/**
+ * After a restore, lists the withdrawals that the payout log has and the restored funds log lacks, and debits them
+ * again. A payout whose account is short stays owed, so the operator may book lost deposits before or after this.
+ */
 public record Rebooking(
         FundsState state, LeaderContext context, Recorder recorder, PayoutRecorder payouts, Outbox outbox) {
     private static final int PAGE_ROWS = 512;

@@ -4,7 +4,11 @@ import java.util.function.IntUnaryOperator;
 import kestrel.state.Memory;
 import kestrel.state.RecordTable;
 
-/** What outlasts a ladder, for each account and pair that has had a quote or a protect. The readers take NONE too. */
+/**
+ * What funds keeps of a market maker on a pair even when it has no quote standing: the number of its last quote, and
+ * whether its protection has tripped. There is a row for each account and pair that has had a quote or a
+ * {@code protect}. The getters also accept {@code NONE} as the row.
+ */
 public final class Quoters {
     private static final int LAST_NUMBER = 0;
     private static final int TRIPPED = 1;

@@ -7,7 +7,10 @@ import kestrel.funds.shares.Throttle;
 import kestrel.protocol.Reason;
 import org.jspecify.annotations.Nullable;
 
-/** The reads that have counted towards their keys' rates, and that their clients may have to send again. */
+/**
+ * Remembers which reads have already counted towards their key's rate limit. Funds may tell a client to retry a read
+ * while results are pending, and that retry must not be charged a second time.
+ */
 final class PaidReads {
     /** One that has been forgotten only counts again. */
     private static final int MAX_KEPT = 1 << 14;

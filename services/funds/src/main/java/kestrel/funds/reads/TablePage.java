@@ -11,8 +11,9 @@ import org.agrona.collections.IntArrayList;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Finds the slots for one page of a listing, a few in each turn. A key pays a call for each page, so a page goes on past other keys'
- * rows. Its own are read together at the end, and are true at one moment.
+ * Builds one page of a listing, such as balances or open orders, by scanning a table a few slots in each turn, so that
+ * a long scan holds up no order. Each page costs its key a call, so the scan goes on past other keys' rows. The rows
+ * that it finds are read together at the end, and so are true at one moment.
  */
 final class TablePage implements ReadQueues.Answer {
     private static final int SLOTS_PER_TURN = 8192;

@@ -23,7 +23,11 @@ import kestrel.protocol.operate.RoomStep;
 import kestrel.state.Invariant;
 import kestrel.state.Lookahead;
 
-/** Makes the {@link Effect}s of the shard logs and the ledger. It fetches for a group, and then makes them in order. */
+/**
+ * Applies to funds' state what comes back from the shards and from settlement: fills, ended orders, released locks and
+ * settled amounts. They arrive as {@link Effect}s. It prefetches the rows for a group of them, and then applies them in
+ * order.
+ */
 public final class Feedback {
     private static final long LATEST_FILL_MICROS = 60_000_000;
 

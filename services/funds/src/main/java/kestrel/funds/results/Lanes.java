@@ -11,8 +11,8 @@ import kestrel.state.OpenRows;
 import kestrel.state.Rules;
 
 /**
- * How far each lane's work has come: requests sent and answered, and movements (a shard's trades, or the transfer
- * lane's transfers) made and settled.
+ * Replicated counters of the work in flight for each shard and for the transfer lane: requests sent and answered, and
+ * movements (trades or transfers) made and settled. Back-pressure and the {@link Barriers} rest on them.
  */
 public final class Lanes {
     private static final int SENT = 0;

@@ -16,7 +16,10 @@ import kestrel.protocol.funds.OpenOrder;
 import kestrel.protocol.funds.Reply;
 import org.jspecify.annotations.Nullable;
 
-/** Says what became of a request, once funds has every result of it that a shard could have told the client. */
+/**
+ * Answers a client's status query: what became of one request. It first waits until funds has every result of the
+ * request that a shard could have told the client, so the answer is never older than a report.
+ */
 public final class FateRead implements ReadQueues.Answer {
     private final FundsState state;
     private final Barriers barriers;

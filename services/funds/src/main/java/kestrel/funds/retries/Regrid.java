@@ -11,7 +11,10 @@ import kestrel.protocol.Quotes;
 import kestrel.protocol.Request;
 import kestrel.protocol.Side;
 
-/** Gives a request the fingerprint that its decimals have under another listing of its pair. Its terms may be unchecked. */
+/**
+ * Converts a request's prices and quantities to the ticks and lots of another listing of its pair. A retry that arrives
+ * after a relisting can then be given the fingerprint that its first copy had. The request's terms may be unchecked.
+ */
 final class Regrid {
     private Regrid() {}
 

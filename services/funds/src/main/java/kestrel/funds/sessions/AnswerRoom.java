@@ -9,9 +9,11 @@ import kestrel.funds.shares.Capacity;
 import org.agrona.collections.Long2LongHashMap;
 
 /**
- * Keeps the remembered answers within their limit, and ends no session for it. Behind a backlog, a client's word that it has
- * its answers waits behind all its requests. So once room is short a session that holds many is <em>sent back</em>: it attaches
- * again and resends, and that word comes first. Answers are dropped unasked only if they are old, or their key fills the room anyway.
+ * Bounds the memory for the answers that funds keeps so that retries get the same result, without ending any session.
+ *
+ * <p>A client's acknowledgement, which frees its answers, waits behind all its queued requests. So when room is short,
+ * a session that holds many is <em>sent back</em>: it must attach again and resend, which puts the acknowledgement
+ * first. Unacknowledged answers are dropped only if they are old, or their key fills the room anyway.
  */
 final class AnswerRoom {
     /** A client that has been silent for this long has its answers, or is gone. */

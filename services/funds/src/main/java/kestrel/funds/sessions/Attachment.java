@@ -7,7 +7,10 @@ import kestrel.protocol.funds.Call;
 import org.agrona.collections.LongArrayQueue;
 import org.jspecify.annotations.Nullable;
 
-/** A session's latest attach in this term. */
+/**
+ * A leader's record of the connection that a client session is attached through, with the key's limits. It is not
+ * replicated: clients attach again after a failover, and a newer attach ends the older one.
+ */
 public final class Attachment {
     private static final long NO_NUMBER = 0;
 

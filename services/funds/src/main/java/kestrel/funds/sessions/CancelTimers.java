@@ -11,8 +11,8 @@ import kestrel.state.Memory;
 import kestrel.state.RecordTable;
 
 /**
- * The timers that cancel an account's orders: those that run, and those that have lately ended. When each is due is the leader's
- * affair: see {@link kestrel.funds.sessions.DisconnectTimers}.
+ * The replicated table of cancel-on-disconnect timers: those that run, and those that have lately ended, which
+ * recognise late retries. Only the leader knows when each is due: see {@link kestrel.funds.sessions.DisconnectTimers}.
  */
 public final class CancelTimers {
     // In place of a timeout, none of which is so short. Release 0.5.0 used 2 and 3, for rows that were no timers.

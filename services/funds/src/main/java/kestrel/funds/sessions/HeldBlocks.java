@@ -6,8 +6,8 @@ import kestrel.state.UndoLog;
 import org.agrona.collections.Int2ObjectHashMap;
 
 /**
- * Which blocks of answers each session holds, so that forgetting costs what is there, however far apart a client's numbers are.
- * It is not part of the replicated state.
+ * An index of which blocks of remembered answers each session has in {@link Sessions}. Freeing them then costs only
+ * what is there, however far apart a client's request numbers are. It is not part of the replicated state.
  */
 final class HeldBlocks {
     /** A ring of more blocks than one session's window spans. */

@@ -2,7 +2,10 @@ package kestrel.funds.sessions;
 
 import kestrel.protocol.funds.Envelope;
 
-/** One message of requests, from its arrival until the last of them has been decided. */
+/**
+ * The header of one client message that holds consecutive requests of a session. It stays in the
+ * {@link RequestPipeline}'s queue until the last of them has been decided.
+ */
 final class Run {
     final Envelope sender = new Envelope();
     int origin;

@@ -12,8 +12,10 @@ import kestrel.state.BookUse;
 import kestrel.state.Heaps;
 
 /**
- * Lets a shard use again the places for orders that it has, and make more only while each process that holds it has room. A key
- * has a share of each process, and one of what each shard can have there, which is less once other books have grown.
+ * Admission control for the matching processes' memory, so that no order that funds accepts can run a shard out of
+ * heap. A shard may always reuse the places for orders that it already has, and may grow only while each process that
+ * holds it has room. A key has a share of each process, and of what each shard can have there, which is less once other
+ * books have grown.
  */
 public final class BookRoom {
     /** Of each process, this part is kept for its shards equally, so that a quiet one can always trade. */

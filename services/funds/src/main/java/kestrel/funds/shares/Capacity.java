@@ -4,7 +4,10 @@ import kestrel.funds.Limits;
 import kestrel.funds.splits.StrayBalances;
 import kestrel.state.Heaps;
 
-/** The limits in force, which follow the heaps of the cluster's processes as those come and go. */
+/**
+ * The limits on orders, accounts, sessions and backlogs that a leader now enforces. They are the configured
+ * {@link Limits}, cut down to what the smallest heaps in the cluster can hold, and change as processes come and go.
+ */
 public final class Capacity {
     private final Limits most;
     private Heaps heaps = Heaps.UNKNOWN;

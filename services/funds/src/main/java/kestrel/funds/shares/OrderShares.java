@@ -8,7 +8,10 @@ import kestrel.state.LongArray;
 import kestrel.state.Memory;
 import kestrel.state.RecordTable;
 
-/** What each key has been charged for in orders, their notes, quoters and the matching processes' room, under the {@link ShareRule}. */
+/**
+ * Keeps one key from filling the venue: counts the open orders, order notes, quoters and shard memory that each key has
+ * been charged for, and says whether the {@link ShareRule} allows it another.
+ */
 public final class OrderShares {
     private static final int ORDERS = 0;
     private static final int NOTES = 1;

@@ -4,7 +4,11 @@ import kestrel.protocol.Rulebook;
 import kestrel.state.Memory;
 import kestrel.state.RecordTable;
 
-/** How many receipts each key has been given within about their shortest window. Seconds are those of receipts' dates. */
+/**
+ * Counts each key's recent receipts (the records that make retries safe) in a sliding window, so that one key cannot
+ * take all the room for them. The window is about the shortest time for which a receipt is kept, in the seconds of
+ * receipts' dates.
+ */
 public final class ReceiptShares {
     /** Receipts are counted this many at a time, so that the log hardly grows. */
     public static final int STEP = 64;

@@ -10,8 +10,9 @@ import kestrel.state.LeaderContext;
 import org.agrona.collections.Long2ObjectHashMap;
 
 /**
- * Paces each key's takers by the resting orders that they could meet. Its large ones have a {@link WorkWindow} apart, so
- * that one account's sweep does not hold up the key's ordinary trading. Small ones that use a book up may fill both.
+ * Back-pressure on aggressive orders, by the number of resting orders that each could trade with, so that one key
+ * cannot swamp the shards with fills. A key's large sweeps have a {@link WorkWindow} of their own, so one account's
+ * sweep does not hold up the key's ordinary trading. Small ones that use a book up may fill both.
  */
 public final class Sweeps {
     // As a shard caps them.

@@ -8,7 +8,10 @@ import kestrel.protocol.funds.Envelope;
 import kestrel.state.LeaderContext;
 import org.agrona.collections.Long2ObjectHashMap;
 
-/** Each key's throttle. There are only as many as operators have made keys. */
+/**
+ * The rate limiter of each API key, and a decaying count of what each has lately sent, so that an overload is charged
+ * to the keys that cause it. There are only as many as operators have made keys.
+ */
 public final class Throttles {
     private static final long HALF_LIFE_NANOS = 250_000_000;
 

@@ -4,7 +4,11 @@ import java.util.Arrays;
 import kestrel.funds.FundsState;
 import kestrel.protocol.Listing;
 
-/** Counts an {@link Inheritance} down as feedback is read, ahead of the machine. */
+/**
+ * After a partition split, tells which results in the feedback belong to requests and movements from before it. Both
+ * halves must count those, whichever now has the account. It counts a private copy of the {@link Inheritance} down,
+ * since feedback is read ahead of the state machine.
+ */
 public final class SplitInFlight {
     private final Listing listing;
     private final long[] requests;

@@ -160,3 +160,5 @@ Each was written before its machines were borrowed.
 
 1. **On the manual's eleven machines at 300,000 a second, how does the release compare with the floor and with 0.6.0, how often do leaders change in ten calm minutes, and what do a zone's loss and return cost?**
    One host has no tunnel, no stolen time and no real zones. It takes the eleven and a twelfth for `bench`, and both releases run on the same ones in turn.
+2. **Does a venue of 1,000 machines trade, survive kills and a cut, and pass the replay storm within 15 s, and what grows faster than their number?**
+   One host holds a quarter of them, and its storm only shows how 32 cores start 220 JVMs. The scripts are first tried with 1,000 processes on 32 machines, since a mistake on 1,000 costs eight times as much.

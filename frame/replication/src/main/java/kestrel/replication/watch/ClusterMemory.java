@@ -58,10 +58,7 @@ public final class ClusterMemory {
                 smallest(matching, twins.getLast()),
                 smallest(twins.getLast(), matching),
                 partitions,
-                matching.stream()
-                        .sorted()
-                        .map(process -> bookHolder(process, twins, isLive))
-                        .toList());
+                bookHolders(twins, isLive));
     }
 
     /**
@@ -119,15 +116,19 @@ public final class ClusterMemory {
                         + "; give it more memory");
     }
 
-    private BookHolder bookHolder(String process, List<List<String>> twins, BiPredicate<String, Integer> isLive) {
-        Map<Integer, BookUse> held = new TreeMap<>();
+    /** In one pass over the shards, since a member's loop calls it whenever any of a thousand processes has news. */
+    private List<BookHolder> bookHolders(List<List<String>> twins, BiPredicate<String, Integer> isLive) {
+        Map<String, Map<Integer, BookUse>> held = new TreeMap<>();
         for (int shard = 0; shard < twins.size() - 2; shard++) {
-            if (twins.get(shard).contains(process)) {
+            for (String process : twins.get(shard)) {
                 BookPlaces taken = taken(witness(process, shard, twins.get(shard), isLive), shard);
-                held.put(shard, new BookUse(places.getOrDefault(shard, BookPlaces.NONE), taken));
+                held.computeIfAbsent(process, _ -> new TreeMap<>())
+                        .put(shard, new BookUse(places.getOrDefault(shard, BookPlaces.NONE), taken));
             }
         }
-        return new BookHolder(smallest(List.of(process), twins.getLast()), held);
+        return held.entrySet().stream()
+                .map(holder -> new BookHolder(smallest(List.of(holder.getKey()), twins.getLast()), holder.getValue()))
+                .toList();
     }
 
     /** A twin that is away or behind will come to hold what a live one does, whatever it last said. */

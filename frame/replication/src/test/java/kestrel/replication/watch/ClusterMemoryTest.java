@@ -2,8 +2,10 @@ package kestrel.replication.watch;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.AbstractList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
 import kestrel.pipeline.health.MemoryUse;
 import kestrel.state.BookHolder;
 import kestrel.state.BookPlaces;
@@ -91,6 +93,29 @@ class ClusterMemoryTest {
         assertThat(takenOnDeepShard(List.of("matching-1"))).containsExactly(2048L, 2048L);
         assertThat(takenOnDeepShard(MATCHING)).containsExactly(512 * 1024L, 2048L);
         assertThat(takenOnDeepShard(List.of())).isEqualTo(takenOnDeepShard(MATCHING));
+    }
+
+    @Test
+    void theWorkGrowsOnlyWithTheShardsWhenEachHasProcessesOfItsOwn() {
+        int shards = 480;
+        AtomicInteger looks = new AtomicInteger();
+        List<List<String>> twins = new AbstractList<>() {
+            @Override
+            public List<String> get(int service) {
+                looks.incrementAndGet();
+                return List.of("first-" + service, "second-" + service);
+            }
+
+            @Override
+            public int size() {
+                return shards + 2;
+            }
+        };
+
+        Heaps heaps = memory.smallest(List.of(), twins, 1, (_, _) -> true);
+
+        assertThat(heaps.bookHolders()).hasSize(2 * shards);
+        assertThat(looks).hasValueLessThan(10 * shards);
     }
 
     private List<Long> takenOnDeepShard(List<String> live) {

@@ -4,6 +4,7 @@ import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Locale;
+import java.util.Properties;
 import java.util.concurrent.CompletionException;
 import kestrel.audit.Overtaken;
 import kestrel.audit.Unreadable;
@@ -59,9 +60,7 @@ public final class Main {
         try {
             if (args.length > 0 && args[0].equals("node")) {
                 NativeFolder.require();
-                // TLS 1.3 would send tickets together with the first answer, and QuickFIX/J 2.3 does not read on past
-                // them.
-                System.getProperties().putIfAbsent("jdk.tls.server.enableSessionTicketExtension", "false");
+                configureServerLibraries(System.getProperties());
             } else {
                 NativeFolder.choose();
             }
@@ -69,6 +68,17 @@ public final class Main {
             System.exit(failed(e));
         }
         System.exit(run(args));
+    }
+
+    private static void configureServerLibraries(Properties properties) {
+        // TLS 1.3 would send tickets together with the first answer, and QuickFIX/J 2.3 does not read on past them.
+        properties.putIfAbsent("jdk.tls.server.enableSessionTicketExtension", "false");
+        // These two save a tenth of a restart's processor time (journal/restart-cost.md). Netty would list the network
+        // interfaces, for ids that nothing shows, and the JDK would search every jar and module for a provider.
+        properties.putIfAbsent("io.netty.machineId", "02:00:00:00:00:00");
+        if (properties.getProperty("os.name", "").equals("Linux")) {
+            properties.putIfAbsent("java.nio.channels.spi.SelectorProvider", "sun.nio.ch.EPollSelectorProvider");
+        }
     }
 
     /** Returns the exit code. */

@@ -38,6 +38,10 @@ public final class JvmOptions {
             -XX:Tier4MinInvocationThreshold=6000
             -XX:Tier4CompileThreshold=150000
             -XX:Tier4BackEdgeThreshold=400000
+            # A tiny method is optimised the first time that it reports its calls, whatever the thresholds. So reports are rare.
+            -XX:Tier2InvokeNotifyFreqLog=16
+            -XX:Tier2BackedgeNotifyFreqLog=17
+            -XX:Tier3InvokeNotifyFreqLog=13
             # Netty would otherwise load the flight recorder.
             -Dio.netty.jfr.enabled=false
             """.formatted(LIGHT_CACHE);

@@ -72,7 +72,7 @@ No rule about one machine's silences can do better. But several machines seldom 
 | A zone that is back within a second is not judged so for a minute | Links that drop out for moments then cost one election, as before |
 
 In the simulator, noisy leaders of a lost zone are replaced within 25 ms, where they had 120. In namespaces on a crowded host, followers stood after 20 ms.
-The simulator's random runs have no zones, so only `SilenceCostTest` keeps this tested. A build that gave them zones passed 36 runs, in which a zone was suspected four times.
+`WrongElectionsTest` also cuts the leaders' zones off for moments, many times a second, under every kind of traffic. Its eight seeds had 19 elections for a zone that was still alive, and 136 undos, and every promise held.
 
 ## A vote in one sync
 
@@ -98,5 +98,13 @@ On thirty small machines at 2 million a second, it moved a lead 17 times in a qu
 that had been degraded 25 s before, and cost a p99 of 665 ms for some seconds. So a hand-over now needs a margin of 40 ms, and a successor that has been well for a minute. Ten calm minutes there still had ten changes of leader at 2 million a second, and two at 300,000.
 Some were elections after silences of some tens of milliseconds, and the rest hand-overs for stalls of over 40 ms or to balance the zones. So the aim of none is missed on such machines ([the runs](where-the-time-goes.md)).
 In that run a zone's return cost a gap of 5.8 s, and three leads moved within 5 s of its members catching up. The build lacked [the fix for that](bugs/returning-zone-got-leads-at-once.md), which has not run there.
+
+Those ten changes were of three kinds.
+
+| | Times | What removing it would take |
+|---|---|---|
+| An election, after 31, 66 and 74 ms of silence | 3 | Each deposed leader was heard again only 20 to 70 ms later still, so the election was the shorter wait |
+| A hand-over to a steadier member, for stalls of 40 to 63 ms in a bad second | 3 | A wider margin, which leaves every request behind those stalls |
+| Evening out the zones, ten seconds after one of the others | 4 | Letting a zone keep three of five leaders would have spared two or more. Not built: it gives up the even spread that `ZoneBalanceTest` demands, for a hand-over of 20 to 30 ms |
 
 The better log still beats the healthier member in an election. Passing the missing entries to the healthier one first was not built: it would add a round trip and a sync to every gap.

@@ -105,6 +105,17 @@ record Blueprint(ClusterSpec spec, Venue venue) {
         return new Blueprint(new ClusterSpec(spec.id(), SECRET, onOneHost(spec.processes()), spec.tuning()), venue);
     }
 
+    /** The zones are "0", "1" and "2", by the number that ends each process's name. */
+    Blueprint inThreeZones() {
+        List<ProcessSpec> zoned = spec.processes().stream()
+                .map(process -> {
+                    int number = Integer.parseInt(process.name().replaceAll(".*-", ""));
+                    return process.movedTo(process.address(), String.valueOf(number % 3));
+                })
+                .toList();
+        return new Blueprint(new ClusterSpec(spec.id(), SECRET, zoned, spec.tuning()), venue);
+    }
+
     static List<ProcessSpec> onOneHost(List<ProcessSpec> processes) {
         return IntStream.range(0, processes.size())
                 .mapToObj(i -> processes.get(i).movedTo(new Address("host", 1 + 2 * i), "host"))

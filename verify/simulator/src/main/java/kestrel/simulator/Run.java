@@ -85,7 +85,7 @@ public final class Run {
     }
 
     private Run(long seed, int machines, Controls controls, Plot plot, @Nullable Trace trace) {
-        this(seed, machines, controls, plot, null, trace);
+        this(seed, machines, controls, plot, null, null, trace);
     }
 
     private Run(
@@ -94,6 +94,7 @@ public final class Run {
             Controls controls,
             Plot plot,
             @Nullable PreviousRelease previous,
+            WrongElections.@Nullable Break chosenBreak,
             @Nullable Trace trace) {
         this.seed = seed;
         world = new World(seed);
@@ -116,7 +117,9 @@ public final class Run {
             world.network().pace(SMALL_MACHINES_ROUND_TRIP);
         }
         Blueprint spread = Blueprint.draw(scenario, controls.allowance(), random);
-        Blueprint plain = plot.oneHost() ? spread.onOneHost() : spread;
+        Blueprint plain = plot.oneHost()
+                ? spread.onOneHost()
+                : chosenBreak == WrongElections.Break.ZONE ? spread.inThreeZones() : spread;
         Blueprint guarded = controls.used() ? plain.withProtection() : plain;
         Blueprint blueprint = controls.has(Feature.AUCTIONS) ? guarded.withBreakers() : guarded;
         spec = blueprint.spec();
@@ -147,9 +150,9 @@ public final class Run {
         ward = new DegradationInjector(seed, world, scenario, cluster, evidence);
         operator = new Operator(seed, world, scenario, cluster, treasurer);
         clerk = new Clerk(seed, world, scenario, cluster, treasurer, evidence, controls);
+        WrongElections.Break drawnBreak = seed % 3 == 0 ? WrongElections.Break.FIRST : WrongElections.Break.LAST;
         elections = controls.has(Feature.WRONG_ELECTIONS)
-                ? new WrongElections(
-                        world, cluster, seed % 3 == 0 ? WrongElections.Break.FIRST : WrongElections.Break.LAST)
+                ? new WrongElections(world, cluster, Objects.requireNonNullElse(chosenBreak, drawnBreak))
                 : null;
         usesControls = controls.used();
         massQuotes = controls.has(Feature.MASS_QUOTES);
@@ -179,7 +182,7 @@ public final class Run {
         Controls controls = Controls.draw(seed).with(features);
         // A venue of several partitions stops for the step to 0.7, so this size has room for only one.
         int size = previous.rulebook().includes(Rulebook.V0_7) ? machines : Scenario.LEAST_MACHINES + 1;
-        return new Run(seed, size, controls, Plot.draw(seed, size), previous, trace).play();
+        return new Run(seed, size, controls, Plot.draw(seed, size), previous, null, trace).play();
     }
 
     /** The seed's story, in which funds partitions are added and shards are isolated. */
@@ -206,8 +209,7 @@ public final class Run {
     static Result ofWrongElections(long seed, WrongElections.Break linksBreak, @Nullable Trace trace) {
         Set<Feature> features = Feature.all(false);
         features.add(Feature.WRONG_ELECTIONS);
-        Run run = new Run(seed, 0, Controls.draw(seed).with(features), Plot.PLAIN, trace);
-        Objects.requireNonNull(run.elections).breakLinks(linksBreak);
+        Run run = new Run(seed, 0, Controls.draw(seed).with(features), Plot.PLAIN, null, linksBreak, trace);
         run.stormless = true;
         return run.play();
     }

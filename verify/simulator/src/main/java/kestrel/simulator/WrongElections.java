@@ -2,6 +2,7 @@ package kestrel.simulator;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 import kestrel.simworld.Host;
 import kestrel.simworld.World;
@@ -15,14 +16,16 @@ final class WrongElections {
         /** As the leader is parted. Its attempts to dial again are lost, so it stays away for longer. */
         FIRST,
         /** As it comes back, and only once the last leader follows again, so that no attempt to dial is lost. */
-        LAST
+        LAST,
+        /** As {@link #LAST}, but the leader's whole zone is parted from the other two, so that its neighbours fall silent with it. */
+        ZONE
     }
 
     private final World world;
     private final Cluster cluster;
     private final NetworkFaults network;
     private final RandomGenerator random;
-    private Break linksBreak;
+    private final Break linksBreak;
     private boolean isOver;
 
     WrongElections(World world, Cluster cluster, Break linksBreak) {
@@ -31,10 +34,6 @@ final class WrongElections {
         this.cluster = cluster;
         network = new NetworkFaults(world);
         random = world.newRandom();
-    }
-
-    void breakLinks(Break when) {
-        linksBreak = when;
     }
 
     void start() {
@@ -56,7 +55,7 @@ final class WrongElections {
                         && other.process.partition() == leader.process.partition()
                         && !other.equals(leader))
                 .toList();
-        if (linksBreak == Break.LAST && followers.stream().anyMatch(other -> !other.isLive() || other.leads())) {
+        if (linksBreak != Break.FIRST && followers.stream().anyMatch(other -> !other.isLive() || other.leads())) {
             return;
         }
         List<Host> others = followers.stream().map(other -> other.host).toList();
@@ -67,6 +66,21 @@ final class WrongElections {
         } else {
             world.after(apart.toNanos(), reset);
         }
-        network.cutBothWays(List.of(leader.host), others, apart);
+        if (linksBreak == Break.ZONE) {
+            cutOffZone(leader.process.zone(), apart);
+        } else {
+            network.cutBothWays(List.of(leader.host), others, apart);
+        }
+    }
+
+    private void cutOffZone(String zone, Duration apart) {
+        network.cutBothWays(hosts(zone::equals), hosts(other -> !other.equals(zone)), apart);
+    }
+
+    private List<Host> hosts(Predicate<String> zones) {
+        return cluster.machines.stream()
+                .filter(machine -> zones.test(machine.process.zone()))
+                .map(machine -> machine.host)
+                .toList();
     }
 }

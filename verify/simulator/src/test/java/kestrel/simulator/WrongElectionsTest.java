@@ -20,10 +20,13 @@ class WrongElectionsTest {
     @EnumSource
     void everyPromiseHoldsAndEachUndoLeavesTheBytesOfAReload(WrongElections.Break linksBreak) {
         List<String> compared = new ArrayList<>();
+        List<String> zonesSuspected = new ArrayList<>();
         Run.Trace trace = new Run.Trace(
                 line -> {
                     if (line.endsWith(UndoCheck.PASSED)) {
                         compared.add(line);
+                    } else if (line.endsWith("as have its neighbours in the zone")) {
+                        zonesSuspected.add(line);
                     }
                 },
                 false);
@@ -36,6 +39,7 @@ class WrongElectionsTest {
         }
 
         assertThat(undos).isGreaterThan(5L * SEEDS).isEqualTo(compared.size());
+        assertThat(zonesSuspected.isEmpty()).isEqualTo(linksBreak != WrongElections.Break.ZONE);
         for (int group : List.of(0, 1, ClusterSpec.ORDER)) {
             assertThat(compared).anyMatch(line -> line.endsWith(ServiceNames.funds(group) + UndoCheck.PASSED));
         }

@@ -6,8 +6,6 @@ import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import java.util.function.BooleanSupplier;
-import kestrel.pipeline.spec.ClusterSpec;
-import kestrel.pipeline.spec.ProcessSpec;
 import kestrel.protocol.Allowance;
 import kestrel.simworld.World;
 import org.junit.jupiter.api.Test;
@@ -63,20 +61,8 @@ class ZoneBalanceTest {
         Duration none = Duration.ZERO;
         Scenario scenario =
                 new Scenario(partitions, 2, 1, 1, 1, 1, none, none, none, List.of(), false, false, FixScene.TUNING);
-        Blueprint drawn = Blueprint.draw(scenario, Allowance.UNLIMITED, world.newRandom());
-        List<ProcessSpec> zoned = drawn.spec().processes().stream()
-                .map(process -> process.movedTo(
-                        process.address(),
-                        process.name().substring(process.name().length() - 1)))
-                .toList();
         return new Cluster(
                 world,
-                new Blueprint(
-                        new ClusterSpec(
-                                drawn.spec().id(),
-                                Blueprint.SECRET,
-                                zoned,
-                                drawn.spec().tuning()),
-                        drawn.venue()));
+                Blueprint.draw(scenario, Allowance.UNLIMITED, world.newRandom()).inThreeZones());
     }
 }

@@ -485,7 +485,10 @@ public final class Consensus {
         long now = group.host.platform().nanos();
         if (follower != null && group.leaderWatch.seconds(follower.member, now)) {
             group.note("stands for election, since " + follower.link.peer() + " has been silent for "
-                    + (now - follower.heardAt()) / 1_000_000 + " ms");
+                    + (now - follower.heardAt()) / 1_000_000 + " ms"
+                    + (group.leaderWatch.suspectsZoneOf(follower.member)
+                            ? ", as have its neighbours in the zone"
+                            : ""));
         }
         leaveTerm();
     }

@@ -102,7 +102,11 @@ final class LeaderWatch {
     }
 
     boolean suspects(int member, long nowNanos) {
-        return of(member).detector.isSuspect(nowNanos) || of(member).zone.isSuspect();
+        return of(member).detector.isSuspect(nowNanos) || suspectsZoneOf(member);
+    }
+
+    boolean suspectsZoneOf(int member) {
+        return of(member).zone.isSuspect();
     }
 
     /** Whether it has been silent for long enough to agree with another follower that suspects it. */

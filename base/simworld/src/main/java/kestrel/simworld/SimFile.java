@@ -6,6 +6,10 @@ import java.util.List;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 
+/**
+ * A file of a {@link SimDisk}. It keeps what readers see apart from what has been synced, so that a simulated loss of
+ * power can drop or tear the writes in between.
+ */
 final class SimFile implements Inode {
     /** Far below a real sector, so that the tiny entries of a simulation tear too. */
     private static final int TEAR_BYTES = 32;

@@ -7,6 +7,10 @@ import java.util.TreeMap;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
+/**
+ * A folder of a {@link SimDisk}. Creations, renames and deletions are visible at once, but durable only after a sync: a
+ * simulated loss of power keeps a random subset of the others.
+ */
 final class SimFolder implements Inode {
     /** A create has no {@code from}, a delete no {@code to}. */
     private record Change(

@@ -9,7 +9,10 @@ import kestrel.protocol.TimeInForce;
 import kestrel.protocol.operate.SetPairState;
 import kestrel.protocol.operate.WithReference;
 
-/** Holds one auction, and times its uncross. */
+/**
+ * The auction of a benchmark: fills one pair's book with crossing orders while other traffic runs, opens the pair, and
+ * reports how long the uncross took.
+ */
 record Auctioneer(SideWorkload show, long seed) {
     private static final long MOST_ORDERS = 1_000_000;
     private static final long MIDDLE_TICKS = 10_000;

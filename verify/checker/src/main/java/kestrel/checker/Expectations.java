@@ -2,7 +2,11 @@ package kestrel.checker;
 
 import kestrel.checker.accounts.Effect;
 
-/** What must be reported and released as one listing's orders end, and what must hold of an open order that a request meets. */
+/**
+ * The checker's bookkeeping for the end of an order in one listing: it queues the report that the venue owes, and
+ * releases the order's lock. It also checks that an order which a request meets should still be open, and that none
+ * expires early.
+ */
 final class Expectations {
     private final Pair pair;
     private final Book book;

@@ -3,7 +3,10 @@ package kestrel.checker;
 import org.agrona.collections.Long2LongHashMap;
 import org.agrona.collections.Long2ObjectHashMap;
 
-/** What goes on through all the listings of one pair. */
+/**
+ * The part of the checker's state for a pair that outlasts a relisting, which gives the pair a new id and an empty
+ * book: its trades, fees, quote numbers and makers' protection.
+ */
 final class Lineage {
     final TradeDigest trades = new TradeDigest();
     final Long2ObjectHashMap<MakerProtection.Maker> makers = new Long2ObjectHashMap<>();

@@ -2,7 +2,10 @@ package kestrel.checker;
 
 import org.jspecify.annotations.Nullable;
 
-/** The second way of an open order that came as an {@code oco}. The order itself is in the {@link Book}. */
+/**
+ * The checker's model of the stop leg of a one-cancels-the-other order, with the lock that the two legs need together.
+ * The resting leg is in the {@link Book}.
+ */
 final class Oco {
     /** Null once the order has entered again. */
     @Nullable

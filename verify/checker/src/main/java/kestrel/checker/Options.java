@@ -2,7 +2,10 @@ package kestrel.checker;
 
 import org.jspecify.annotations.Nullable;
 
-/** Judges the answers that a request's options call for on one pair: it is taken once, and not after its time. */
+/**
+ * Checks, for one pair, the promises of two request options: a request marked {@code once} takes effect at most once,
+ * however often it is sent, and one with a deadline is not accepted after it.
+ */
 final class Options {
     /** The venue's logical time can run a little ahead of its clock. */
     static final long CLOCK_SLACK_MICROS = 1000;

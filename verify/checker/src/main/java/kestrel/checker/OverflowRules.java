@@ -6,8 +6,9 @@ import java.util.Queue;
 import kestrel.checker.accounts.Effect;
 
 /**
- * An order's total value around an uncross. One whose share would overflow is removed beforehand: bids before asks, by priority, and each
- * under the price that the book then gives. One that is left with no room is removed straight afterwards.
+ * The checker's model of the rule that keeps an order's filled value within 63 bits in an auction's uncross. An order
+ * whose share would overflow is removed beforehand: bids before asks, by priority, and each under the price that the
+ * book then gives. One that is left with no room is removed straight afterwards.
  */
 final class OverflowRules {
     private final Book book;

@@ -10,7 +10,11 @@ import org.agrona.collections.Int2ObjectHashMap;
 import org.agrona.collections.Long2ObjectHashMap;
 import org.agrona.collections.LongArrayList;
 
-/** The first stage, for some of the pairs: decodes a {@link Recorder}'s records, and passes effects and questions on. */
+/**
+ * The first of the checker's two stages, for some of the pairs. It decodes a {@link Recorder}'s records and replays
+ * each pair's requests on the checker's own book. What that does to balances, and the answers that depend on them, go
+ * on to the second stage, which is divided by account.
+ */
 final class PairStage implements Sink {
     private static final Action[] ACTIONS = Action.values();
     private static final Side[] SIDES = Side.values();

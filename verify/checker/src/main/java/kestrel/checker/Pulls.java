@@ -6,7 +6,10 @@ import java.util.List;
 import org.agrona.collections.Long2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
-/** What may take an account's orders off one pair's book: its mass cancels in flight, and its timers. */
+/**
+ * Checks mass cancels and cancel on disconnect for one account and pair, both ways: each removal must have such a cause
+ * in flight, and once one has completed, no order sent before it may still be on the book.
+ */
 final class Pulls {
     /** A mass cancel that was done at this tick, or with no id a timer that had lapsed, so that no order sent before it can still be on the book. */
     private record Cutoff(long id, long firstSend, long doneTick) {}

@@ -6,8 +6,9 @@ import org.agrona.collections.Long2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Lines up one pair's reported events with the expected ones, account by account. Either may come first, so an account's
- * queue holds only reported events or only expected ones, and is gone once the two agree.
+ * Compares the events that the venue reported for one pair with those that the checker's own book expects, account by
+ * account and in order. Either may come first, so an account's queue holds only reported events or only expected ones,
+ * and is gone once the two agree.
  */
 final class Reports {
     private final Pair pair;

@@ -15,7 +15,10 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.ToLongFunction;
 
-/** What some of a check's stages have found, with their parts of the two promises that span all pairs or all accounts. */
+/**
+ * The partial result of some of a check's stages: their violations, and their sums for the two promises that span all
+ * pairs or all accounts. Tallies from several threads or machines are merged into one {@link Verdict}.
+ */
 public final class Tally {
     private final Verdict own;
     /** By asset: the listed balances less what was deposited and not withdrawn. */

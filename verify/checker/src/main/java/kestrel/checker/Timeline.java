@@ -3,7 +3,11 @@ package kestrel.checker;
 import java.util.ArrayList;
 import java.util.List;
 
-/** The values that an operator gives one setting, one after the other. Each takes effect at some moment before it is confirmed. */
+/**
+ * The history of one setting that an operator changes while traffic runs, such as a pair's state. A change takes effect
+ * at an unknown moment between its request and its confirmation, so the checker asks which values the setting may have
+ * had in an interval, and accepts any of them.
+ */
 final class Timeline<T> {
     private record Change<T>(T value, long askedTick, long confirmedTick) {}
 

@@ -1,6 +1,9 @@
 package kestrel.checker;
 
-/** Counts the resting orders that one request meets, against the caps that the trading rules state. */
+/**
+ * The checker's own count of the resting orders that one request meets, against the caps in the trading rules. It tells
+ * where the venue must end a giant request with {@code work_limit}.
+ */
 final class Work {
     /** A request meets this many at one time, and any more in later pieces. */
     static final int PIECE = 4096;

@@ -6,7 +6,10 @@ import kestrel.checker.recording.Header;
 import kestrel.checker.recording.Sink;
 import org.agrona.collections.Long2LongCounterMap;
 
-/** What the pairs of one {@link PairStage} share: the time, spare objects, and the way to the account stages. */
+/**
+ * What all pairs of one {@link PairStage} share: the checker's clock, pools of reusable objects, and the output that
+ * takes effects on balances, and questions about them, to the account stages.
+ */
 final class Workspace {
     private static final int RECENT_TURN_DOWNS = 1 << 12;
 

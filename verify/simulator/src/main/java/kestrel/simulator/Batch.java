@@ -19,7 +19,10 @@ import java.util.stream.Stream;
 import kestrel.platform.RarePath;
 import kestrel.protocol.Words;
 
-/** Consecutive seeds run side by side, and what they came to. */
+/**
+ * Runs a range of simulator seeds in parallel, and sums up their results: the failures, the faults that struck, and the
+ * rare recovery paths that no run reached.
+ */
 public final class Batch {
     public static final int LEAST_MACHINES = Scenario.LEAST_MACHINES;
 

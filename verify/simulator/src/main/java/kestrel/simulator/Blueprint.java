@@ -27,7 +27,10 @@ import kestrel.protocol.Placement;
 import kestrel.protocol.Protection;
 import kestrel.protocol.Venue;
 
-/** The cluster and the venue of one scenario. */
+/**
+ * The configuration of one simulated run, drawn at random for its {@link Scenario}: the cluster's processes and
+ * settings, and the venue's pairs and keys.
+ */
 record Blueprint(ClusterSpec spec, Venue venue) {
     static final String KEY = "simulator";
     private static final String LIMITED_KEY = "limited";

@@ -44,8 +44,9 @@ import kestrel.protocol.operate.WithReference;
 import kestrel.simworld.World;
 
 /**
- * Halts pairs, holds auctions, freezes accounts, reverses trades, lists, and issues and revokes keys, while the storm goes on. The
- * checker knows one set of terms for each pair, so fees change only on pairs that nobody trades.
+ * A simulated market operator. While faults strike, it halts pairs, holds auctions, freezes accounts, reverses trades,
+ * lists, and issues and revokes keys, and at the end requires each action to be in the ledger once. The checker knows
+ * one set of terms for each pair, so fees change only on pairs that nobody trades.
  */
 final class Clerk {
     private static final int RECENT_TRADES = 20;

@@ -5,8 +5,9 @@ import java.util.SplittableRandom;
 import kestrel.protocol.Allowance;
 
 /**
- * Which of the traders' controls a run uses. They draw from a stream of their own, so that a seed has the same shape and
- * storm with and without them.
+ * Which optional trading features a simulated run's traders use, such as order options, mass cancels and limits on
+ * their key. They draw from a random stream of their own, so that a seed has the same cluster and faults with and
+ * without them.
  *
  * @param used false leaves plain orders, cancels and replaces, each with a fresh id
  * @param allowance of the traders' key

@@ -15,8 +15,9 @@ import kestrel.platform.Platform;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Carries values from one release's classes to another's, which have the same names. Records and enums are copied by the names of
- * their parts, and anything else is used through its interface.
+ * Lets the simulator run the previous release's nodes, whose classes have the same names but another class loader. It
+ * converts values from one release's classes to the other's: records and enums are copied by the names of their parts,
+ * and anything else is used through its interface.
  */
 record Crossing(ClassLoader from, ClassLoader to) {
     private static final ClassValue<Map<String, Method>> METHODS = new ClassValue<>() {

@@ -11,7 +11,10 @@ import kestrel.pipeline.spec.Setting;
 import kestrel.protocol.Words;
 import kestrel.simworld.World;
 
-/** Makes machines ill: in the storm, among the other faults, and then alone, when trading must go on regardless. */
+/**
+ * Makes simulated machines slow or short of disk without stopping them: first among the other random faults, and then
+ * alone, when trading must go on regardless.
+ */
 final class DegradationInjector {
     private static final List<DegradationKind> IN_STORMS = List.of(
             DegradationKind.CUT_FROM_GATEWAYS,

@@ -4,6 +4,10 @@ import java.time.Duration;
 import java.util.List;
 import java.util.random.RandomGenerator;
 
+/**
+ * Random choices and delays for the simulator. They depend only on the generator that is passed, so a seed replays
+ * exactly.
+ */
 final class Dice {
     private Dice() {}
 

@@ -22,7 +22,11 @@ import kestrel.protocol.Words;
 import kestrel.simworld.SimDisk;
 import kestrel.simworld.World;
 
-/** Stages a {@link Drill}. Where a storm asks {@link Redundancy} what can be spared, these take the product's word. */
+/**
+ * Plays a {@link Drill}: a scripted series of faults on a healthy simulated cluster, too exact for random faults to
+ * hit. Random faults ask {@link Redundancy} which replica can be spared. A drill trusts the product's own report that a
+ * replica is verified, and so tests that report.
+ */
 final class Drills {
     private static final Duration BLINK = Duration.ofMillis(20);
     private static final Duration LAG = Duration.ofSeconds(6);

@@ -29,7 +29,10 @@ import kestrel.simworld.World;
 import kestrel.witness.ClientRecorder;
 import kestrel.witness.Terms;
 
-/** All that the clients of a run send and get back, on its way to the independent checker. */
+/**
+ * Records everything that a simulated run's clients send and get back, and feeds it to the independent checker, which
+ * judges it against the venue's promises.
+ */
 final class Evidence {
     private final World world;
     private final Lateness lateness;

@@ -17,8 +17,8 @@ import kestrel.protocol.operate.SetIsolated;
 import kestrel.simworld.World;
 
 /**
- * Adds funds partitions, and gives shards processes of their own, with no regard for what else is going wrong. As an operator
- * would, it asks again for a partition that has been called off.
+ * A simulated operator who grows the cluster while faults strike: it adds funds partitions, and gives shards processes
+ * of their own. As a real one would, it asks again for a partition that has been called off.
  */
 final class Grower {
     private static final Duration GAP = Duration.ofMillis(400);

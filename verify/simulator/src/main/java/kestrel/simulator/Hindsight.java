@@ -28,8 +28,9 @@ import kestrel.protocol.client.Notice;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Passes one trader's requests and reports to the checker, which needs every event. Those that the trader is told it has
- * missed come from the shards' logs as the simulator saw them, so that all that it hears afterwards is still judged.
+ * Passes one simulated trader's requests and reports to the checker, and fills in the reports that the trader missed in
+ * a gap. The checker needs every event, so those are taken from the shards' logs as the simulator saw them, and all
+ * that the trader hears afterwards is still judged.
  */
 final class Hindsight {
     private record Name(long account, long clientOrderId) {

@@ -14,8 +14,9 @@ import kestrel.replication.BatchReader;
 import kestrel.replication.FeedbackCursors;
 
 /**
- * Measures how late a request was matched, as the order log does: from the stamp of the batch that accepted it. No report carries that
- * stamp, so it comes from the partitions' logs. The result holds whatever the machines' clocks do.
+ * Checks the venue's claim that a request reached its shard late, for the simulator. It measures as the order log does,
+ * from the stamp of the batch that accepted the request. No report carries that stamp, so it is read from the
+ * partitions' logs. The result holds whatever the machines' clocks do.
  */
 final class Lateness {
     private static final long LATE_MICROS = 1_000_000;

@@ -25,7 +25,10 @@ import kestrel.replication.Replica;
 import kestrel.replication.site.SiteSpec;
 import kestrel.replication.watch.ArchiveMark;
 
-/** A node of this release. */
+/**
+ * Runs this release's production node in the simulator, behind the {@link Program} interface that an earlier release's
+ * nodes have too.
+ */
 public final class NodeProgram implements Program {
     /** The next release finds this by its name. */
     public static final Installation INSTALLATION =

@@ -21,7 +21,10 @@ import kestrel.simworld.Host;
 import kestrel.simworld.World;
 import org.jspecify.annotations.Nullable;
 
-/** A machine outside the cluster that has a {@link Learner} of partition 0, and of which the members know nothing. */
+/**
+ * Tests the {@link Learner} under faults: a simulated machine outside the cluster that copies partition 0's log, with
+ * no member knowing of it. Its copy must end equal to theirs.
+ */
 final class Onlooker {
     static final String CATCHES_UP = "starts before every member's log";
 

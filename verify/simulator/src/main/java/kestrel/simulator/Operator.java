@@ -16,7 +16,10 @@ import kestrel.protocol.operate.MoveTwin;
 import kestrel.protocol.operate.Operation;
 import kestrel.simworld.World;
 
-/** Moves twins and hands over the lead during the storm, with no regard for what else is going wrong. */
+/**
+ * A simulated operator who does maintenance at random moments, whatever faults are under way: it moves twins, hands
+ * over the lead, and asks for leases to stop processes.
+ */
 final class Operator {
     private static final Duration LEASE = Duration.ofMillis(600);
 

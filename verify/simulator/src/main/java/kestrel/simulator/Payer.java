@@ -17,7 +17,10 @@ import kestrel.simworld.Host;
 import kestrel.simworld.World;
 import org.jspecify.annotations.Nullable;
 
-/** Custody at one of several rival venues. It sends new withdrawals, and retries any that it or its peers have sent to any venue. */
+/**
+ * A simulated custodian that tries to make a withdrawal pay twice, in {@link Rivals}. It sends new withdrawals to its
+ * own venue, and retries any that it or another payer has sent to any of the venues.
+ */
 final class Payer implements Agent {
     static final int ACCOUNTS = 6;
     private static final Duration GAP = Duration.ofMillis(80);

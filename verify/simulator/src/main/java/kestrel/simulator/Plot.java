@@ -7,7 +7,9 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What a run adds to its {@link Scenario}. It is drawn apart from that, so that the seeds which tests name keep their stories.
+ * The optional parts of a simulated run, drawn from its seed: growth, a drill, an archive on each host, and further
+ * kinds of fault. They are drawn apart from the {@link Scenario}, so that adding one does not change what happens in
+ * the seeds that tests name.
  *
  * @param ownArchives whether each host has an archive of its own
  * @param oneHost whether the processes believe that they share a host, which changes how they feed and watch each other

@@ -7,7 +7,10 @@ import java.util.Map;
 import java.util.Set;
 import kestrel.pipeline.Store;
 
-/** Keeps a run within what the design survives: one bad copy of a service at a time, until that has caught up. */
+/**
+ * The simulator's fault budget: it allows the disk of only one replica of a service to be damaged or lost at a time,
+ * until that replica has caught up. That is what the design promises to survive, so any loss within it is a bug.
+ */
 final class Redundancy {
     private final Cluster cluster;
     private final Set<ServiceReplica> known;

@@ -34,8 +34,9 @@ import kestrel.simworld.World;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A client that leaves a trace of all that it is told: each deposit and freeze is of an account of its own, and each bid rests. It
- * also trades with itself, so that the standby has a ledger to derive.
+ * A simulated client for runs with a standby site, by which each lost or doubled request can be found after a
+ * promotion. Every confirmed request leaves a trace of its own: each deposit and freeze has its own account, and each
+ * bid rests. It also trades with itself, so that the standby has a ledger to derive.
  */
 final class SiteClient implements Agent, ReportListener {
     static final long UNWATCHED_TICKS = 2;

@@ -10,7 +10,10 @@ import kestrel.pipeline.spec.ServiceNames;
 import kestrel.protocol.Decoder;
 import org.jspecify.annotations.Nullable;
 
-/** Asks a settlement twin for an account's statement from a stamp on, and adds it up. */
+/**
+ * Fetches an account's statement from a simulated settlement twin, page by page, and adds it up. The closing balances
+ * that result are checked against the ledger's.
+ */
 final class Statement {
     private final Cluster cluster;
     private final String twin;

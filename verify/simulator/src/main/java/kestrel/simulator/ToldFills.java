@@ -15,7 +15,10 @@ import kestrel.protocol.ledger.LedgerTrade;
 import kestrel.protocol.operate.ReverseTrade;
 import org.jspecify.annotations.Nullable;
 
-/** Holds one trader's fills and reversals against the ledger. Unlike the checker it needs no other event, so it sees through gaps. */
+/**
+ * Checks that the fills and reversals reported to one simulated trader are exactly those in the ledger. Unlike the
+ * checker it needs no other event, so it works across gaps in the reports.
+ */
 final class ToldFills {
     private record Book(long account, int pair) {}
 

@@ -18,7 +18,10 @@ import kestrel.protocol.funds.Call.Transfers.Row;
 import kestrel.simworld.Host;
 import kestrel.simworld.World;
 
-/** The operator who opens the accounts, and then moves money in and out while they trade. */
+/**
+ * A simulated custodian. It funds the accounts at the start of a run, and then sends deposits and withdrawals while
+ * they trade. It keeps the totals that it was told of, to compare with the ledger's.
+ */
 final class Treasurer {
     private static final Duration BATCH_GAP = Duration.ofMillis(400);
 

@@ -14,7 +14,10 @@ import kestrel.protocol.operate.Operation;
 import kestrel.protocol.operate.SetAccounts;
 import kestrel.protocol.operate.SetFeeClass;
 
-/** Tells the checker of fee classes and firms. It must hear all that the venue's operators have set, since both number firms as they come. */
+/**
+ * Tells the checker which fee class and firm each account has, and which of them the venue gave each request. It must
+ * hear of every such action of the operators, since it numbers firms in order of appearance, as the venue does.
+ */
 final class Memberships {
     private final History history;
     private final Map<String, Long> classNumbers = new HashMap<>(Map.of(AccountTerms.NO_NAME, 0L));

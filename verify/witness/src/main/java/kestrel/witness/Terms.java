@@ -22,7 +22,10 @@ import kestrel.protocol.Quotes;
 import kestrel.protocol.Reason;
 import kestrel.protocol.Request;
 
-/** The venue's words in the checker's. */
+/**
+ * Converts the venue's types, such as sides, outcomes and pairs, to the checker's. The checker has its own, so that it
+ * shares no code with what it checks.
+ */
 public final class Terms {
     private Terms() {}
 

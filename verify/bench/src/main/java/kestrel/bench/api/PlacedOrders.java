@@ -7,8 +7,9 @@ import kestrel.protocol.ledger.LedgerTrade;
 import org.agrona.collections.Long2LongHashMap;
 
 /**
- * Gives the venue's listings the ids that a run's generator gave. They differ for the orders of FIX sessions, which the venue knows by
- * a hash. An id that no session can account for stays as it is, for the checker to find.
+ * Translates the order ids in the venue's listings and ledger back to those that the benchmark generated, for the
+ * checker. They differ for FIX orders, which the venue knows by a hash of the ClOrdID. An id that no session can
+ * account for stays as it is, for the checker to find.
  */
 public final class PlacedOrders {
     private static final long NONE = 0;

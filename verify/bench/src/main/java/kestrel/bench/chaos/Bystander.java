@@ -16,7 +16,10 @@ import kestrel.protocol.Side;
 import kestrel.protocol.TimeInForce;
 import kestrel.protocol.funds.Call.Transfers.Row;
 
-/** Another key, which keeps asking for one thing of each kind, and notes its longest waits. None may be denied. */
+/**
+ * An innocent client in a {@link Hog} scenario. With a key of its own it keeps sending one request of each kind, and
+ * reports its longest waits, which show whether the hog has slowed others. None of its requests may be turned down.
+ */
 final class Bystander {
     private static final Duration PAUSE = Duration.ofMillis(5);
     /** As an API sends them, so that they take a place in each of funds' tables. */

@@ -17,7 +17,10 @@ import kestrel.protocol.TimeInForce;
 import kestrel.protocol.Words;
 import kestrel.protocol.client.Accounts;
 
-/** Faults that one degraded machine does not cover. Each reports the elections that it caused. */
+/**
+ * Chaos scenarios with more than one simple degradation: a flapping link, several slow machines, full disks, or deaths
+ * at the worst moment. Each reports the elections that it caused.
+ */
 enum Complication implements Scenario {
     /** The first leader's link is slow for half of each second. */
     FLAPPING_LINK {

@@ -12,7 +12,10 @@ import kestrel.pipeline.health.ServiceStatus;
 import kestrel.pipeline.spec.Role;
 import kestrel.protocol.Words;
 
-/** How each fault is brought about, and shown to have happened. */
+/**
+ * The implementations of the chaos {@link Fault}s. Each injects its fault into a running cluster, checks that it really
+ * took effect, and waits for the recovery.
+ */
 final class Episodes {
     private Episodes() {}
 

@@ -2,7 +2,7 @@ package kestrel.bench.chaos;
 
 import kestrel.pipeline.spec.Role;
 
-/** Whom an {@link DegradationKind} strikes: always one process. */
+/** The role of the one process that a chaos scenario degrades with a {@link DegradationKind}. */
 enum FaultTarget {
     FUNDS_LEADER,
     FUNDS_FOLLOWER,

@@ -24,7 +24,10 @@ import kestrel.protocol.funds.Call.Transfers.Row;
 import kestrel.protocol.operate.IssueKey;
 import kestrel.runtime.Futures;
 
-/** One key that asks a great deal of the venue, on accounts and a pair of its own, while a {@link Bystander} watches. */
+/**
+ * A noisy neighbour for chaos scenarios: one key that floods the venue, on accounts and a pair of its own, while a
+ * {@link Bystander} measures what that does to other clients.
+ */
 final class Hog implements AutoCloseable {
     static final int ACCOUNTS = 100;
     /** Its own, and the bystander's on another shard. */

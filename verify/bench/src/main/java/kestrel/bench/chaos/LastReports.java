@@ -13,7 +13,10 @@ import kestrel.client.Report;
 import kestrel.operations.Losses;
 import kestrel.protocol.Listing;
 
-/** What clients were told in the last moments of a site, to hold its list of losses against. */
+/**
+ * Keeps the reports that clients got just before a chaos scenario destroyed the live site. The list of losses that the
+ * product prints after a forced promotion is then checked against them.
+ */
 final class LastReports {
     private static final int MOST_EXAMPLES = 10;
     private static final List<String> COLUMNS = List.of(Losses.HEADER.split(","));

@@ -31,8 +31,9 @@ import kestrel.runtime.FolderDisk;
 import kestrel.runtime.Futures;
 
 /**
- * What scenarios act on: a cluster of their own, with traffic running. A step that does not come about, whether a
- * fault that did not bite or a recovery that did not finish, fails the scenario.
+ * The test cluster that a chaos scenario runs on, with traffic flowing, and the steps that scenarios are made of: find
+ * a process, kill or start it, and wait for recovery. A step that does not come about, whether a fault that had no
+ * effect or a recovery that did not finish, fails the scenario.
  */
 final class Stage {
     static final Duration LONGEST_SNAPSHOT_CYCLE = Duration.ofMinutes(10);

@@ -6,7 +6,10 @@ import java.util.TreeMap;
 import kestrel.bench.Target;
 import kestrel.cluster.ClusterFolder;
 
-/** Counts the starts of a site's processes. A restart also starts one that has crashed, so only the count shows that. */
+/**
+ * Detects unplanned crashes during a rolling upgrade, by counting the starts in each process's output against those
+ * expected. {@code restart} also starts a process that has crashed, so only the count shows that one did.
+ */
 final class Starts {
     private final ClusterFolder folder;
     private final Map<String, Long> expected = new TreeMap<>();

@@ -22,7 +22,10 @@ import kestrel.pipeline.spec.ServiceNames;
 import kestrel.protocol.Release;
 import org.jspecify.annotations.Nullable;
 
-/** One run of a {@link RollingUpgrade}. */
+/**
+ * The steps of the {@link RollingUpgrade} scenario: it restarts the processes one by one into the next release, back,
+ * and forward again, and then finalizes, while clients keep trading.
+ */
 final class UpgradeSteps {
     enum Version {
         OLD,

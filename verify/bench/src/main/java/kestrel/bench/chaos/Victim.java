@@ -7,7 +7,7 @@ import java.util.stream.Stream;
 import kestrel.pipeline.spec.Role;
 import kestrel.pipeline.spec.ServiceNames;
 
-/** Whom a fault strikes. Matching means the busiest pair's shard. */
+/** The process or processes that a chaos fault strikes, by role. For matching, that is the busiest pair's shard. */
 enum Victim {
     FUNDS_LEADER,
     FUNDS_FOLLOWER,

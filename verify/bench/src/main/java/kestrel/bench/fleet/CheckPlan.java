@@ -7,7 +7,8 @@ import kestrel.protocol.Decoder;
 import kestrel.protocol.Encoder;
 
 /**
- * Where a run's record goes.
+ * Tells the machines of a distributed benchmark how its check is divided, and so which checker gets each stream of
+ * recorded requests and reports.
  *
  * @param shares where each share of the check takes its streams
  * @param epochNanos the director's time at tick zero

@@ -1,6 +1,9 @@
 package kestrel.bench.fleet;
 
-/** What the director asks of a generator or a checker. The first has a line of its own, since the others can take long. */
+/**
+ * The messages from a distributed benchmark's director to its generators and checkers. {@link #CLOCK} has a connection
+ * of its own, since the others can take long.
+ */
 enum Command {
     /** Sets the clock's offset, and asks for the other's own time. */
     CLOCK,

@@ -24,8 +24,9 @@ import kestrel.protocol.Encoder;
 import kestrel.protocol.MalformedException;
 
 /**
- * A connection on which the director asks and a member of its fleet answers, or that carries a stream to a checker. Both ends prove the cluster's secret. It is not
- * encrypted, since it carries only a test cluster's made-up orders.
+ * An authenticated TCP connection between the machines of a distributed benchmark. It carries the director's commands
+ * and their answers, or a stream of records to a checker. Both ends prove the cluster's secret. It is not encrypted,
+ * since it carries only a test cluster's made-up orders.
  */
 final class Line implements AutoCloseable {
     private static final int VERSION = 2;

@@ -11,7 +11,10 @@ import kestrel.protocol.Decoder;
 import kestrel.protocol.Encoder;
 import org.jspecify.annotations.Nullable;
 
-/** The director's end of one generator or checker. A thread of its own keeps that machine's clock set, and notices its loss. */
+/**
+ * The director's handle on one remote generator or checker of a distributed benchmark. A thread of its own keeps that
+ * machine's clock in step with the director's, so that their times can be merged, and notices if it is lost.
+ */
 final class Member implements AutoCloseable {
     /** The clock is set by the quickest of this many round trips, which bounds its error best. */
     private static final int SAMPLES = 64;

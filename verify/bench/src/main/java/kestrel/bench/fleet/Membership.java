@@ -12,7 +12,10 @@ import kestrel.cluster.Progress;
 import kestrel.platform.Address;
 import kestrel.protocol.Encoder;
 
-/** A generator's or a checker's end of its two lines to the director. {@link Member} is the other end. */
+/**
+ * A generator's or a checker's two connections to the director of a distributed benchmark: one for commands, and one
+ * for keeping its clock in step. {@link Member} is the other end.
+ */
 final class Membership implements AutoCloseable {
     private static final Duration REDIAL = Duration.ofMillis(200);
 

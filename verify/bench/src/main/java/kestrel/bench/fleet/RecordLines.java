@@ -13,7 +13,10 @@ import kestrel.checker.spread.Route;
 import kestrel.platform.Address;
 import kestrel.protocol.Encoder;
 
-/** One process's connections to the shares of a check: one for each stream that it writes. */
+/**
+ * Opens the connections on which one machine of a distributed benchmark sends its recorded history to the checkers, one
+ * for each stream, and closes them together.
+ */
 final class RecordLines implements Outlets, AutoCloseable {
     private final CheckPlan plan;
     private final String secret;

@@ -1,8 +1,9 @@
 package kestrel.bench.load;
 
 /**
- * All that a sender must know of a request when its reports come, packed into the client's tag. An object for each
- * request would cost a cache miss for each report.
+ * Packs what a benchmark's sender must know of a request in flight (when it was due, its phase, flags and refusals)
+ * into the 64-bit tag that the client library returns with each report. An object for each request would cost a cache
+ * miss for each report.
  */
 final class Flight {
     /** It prepares or clears up, outside the traffic's schedule. */

@@ -26,7 +26,10 @@ import kestrel.runtime.EventLoop;
 import kestrel.runtime.LoopThread;
 import kestrel.witness.ClientRecorder;
 
-/** A client with a key and a thread of its own, which sends what a scenario tells it to beside the generated traffic. */
+/**
+ * An extra client, with a key and a thread of its own, through which a scenario sends scripted requests and operators'
+ * actions beside the generated traffic.
+ */
 public final class Guest implements AutoCloseable {
     private static final int REQUESTS_PER_STEP = 4096;
     private static final long PACE_NANOS = 1_000_000;

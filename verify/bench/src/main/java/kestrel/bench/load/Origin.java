@@ -10,8 +10,8 @@ import kestrel.protocol.client.Notice;
 import kestrel.protocol.ledger.LedgerTrade;
 
 /**
- * Where each pair's sequences stood when a run began. The checker expects a new venue, so on a cluster that has
- * traded before, it is shown the numbers counted from here.
+ * Lets a benchmark be checked on a cluster that has traded before. The checker expects each pair's sequence numbers to
+ * start at 1, so this notes where they stood when the run began, and renumbers events from there.
  */
 public final class Origin {
     private final long[] pairSeqs;

@@ -2,7 +2,10 @@ package kestrel.bench.load;
 
 import java.util.ArrayDeque;
 
-/** Turns the traffic's times into the clock's, at a pace that may change. A change leaves overdue messages as late as they were. */
+/**
+ * Maps the times in generated traffic to the clock, at a pace that can change for a ramp-up or an overload. A change
+ * leaves overdue messages as late as they were, so that no delay is hidden.
+ */
 public final class Timetable {
     private static final int RAMP_STEPS = 10;
 

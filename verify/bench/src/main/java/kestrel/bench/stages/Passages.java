@@ -10,7 +10,10 @@ import kestrel.pipeline.health.StageMarks.Mark;
 import kestrel.pipeline.health.StageMarks.Point;
 import kestrel.protocol.Stamp;
 
-/** Where and when each batch first passed each point, by which a request can be followed from end to end. */
+/**
+ * Joins the timestamps that the processes record for sampled batches, so that {@code bench --stages} can follow a
+ * request from client to shard and back, and say how long each stage took.
+ */
 final class Passages {
     /** A stage of one request, and the process in which it ended. */
     record Leg(String stage, String process, long micros) {}

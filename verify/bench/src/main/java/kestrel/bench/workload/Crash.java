@@ -8,9 +8,10 @@ import kestrel.protocol.Side;
 import kestrel.protocol.TimeInForce;
 
 /**
- * One sender's part in a crash, which comes every 25 seconds. For 14, small bids gather below the market. Then all
- * quotes are pulled, and for the last ten, waves of market sells sweep those bids on every pair at once. In a
- * panic the bids crowd the busiest pair, a wave comes only every half second, and small sells follow each.
+ * Generates one sender's part of a simulated market crash, which comes every 25 seconds. For the first 14, small bids
+ * gather below the market. Then all quotes are pulled, and for the last ten, waves of market sells sweep those bids on
+ * every pair at once. In the panic variant the bids crowd the busiest pair, a wave comes only every half second, and
+ * small sells follow each.
  */
 final class Crash {
     /** How far ordinary bids retreat, to be below all the small ones. */

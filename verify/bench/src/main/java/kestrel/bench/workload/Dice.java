@@ -1,6 +1,9 @@
 package kestrel.bench.workload;
 
-/** Random choices that every thread must make alike, as functions of a number. */
+/**
+ * A hash that stands in for random choices about accounts and pairs, so that every sending thread makes the same choice
+ * with no shared state.
+ */
 final class Dice {
     private Dice() {}
 

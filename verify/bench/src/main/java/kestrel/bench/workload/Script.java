@@ -3,7 +3,10 @@ package kestrel.bench.workload;
 import kestrel.bench.workload.Message.Kind;
 import kestrel.protocol.Request;
 
-/** Messages that belong together, waiting to be sent one after the other. It is filled only when empty. */
+/**
+ * A short, reusable queue of generated messages that must be sent one after the other, such as a cancel and the order
+ * that spends what it frees. It is filled only when empty.
+ */
 final class Script {
     private final Message[] steps;
     private int size;

@@ -4,7 +4,10 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 
-/** How a workload's messages are spread over the accounts. */
+/**
+ * Works out what part of a workload's message rate a range of accounts sends, and divides the accounts among the
+ * senders by that. Market makers send far more than others, so equal ranges would be unequal loads.
+ */
 public record Shares(Population population, Workload workload) {
     /** The part of the whole rate that these accounts send. */
     public double of(AccountRange range) {

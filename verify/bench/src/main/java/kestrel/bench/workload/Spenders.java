@@ -14,7 +14,10 @@ import java.util.stream.LongStream;
 import kestrel.bench.workload.Message.Kind;
 import kestrel.bench.workload.Population.Role;
 
-/** Accounts that take turns to spend money which their previous request frees, without waiting for its result. */
+/**
+ * Generates the hard case for funds: accounts that spend money which their previous request frees or earns, without
+ * waiting for its result. Funds must then wait for that result before it can decide.
+ */
 final class Spenders {
     private static final long REACH = 200;
 

@@ -4,8 +4,9 @@ import java.util.stream.Stream;
 import org.agrona.BitUtil;
 
 /**
- * The same messages as a {@link Traffic}'s, at the same times, but made ahead in calm moments. Making one costs a sender a
- * fifth of its time, which in a burst would count as the venue's latency.
+ * A buffer of a {@link Traffic}'s messages, generated ahead while the sender is idle. Generating one costs a sender a
+ * fifth of its time, which in a burst would be measured as the venue's latency. The messages and their times stay the
+ * same.
  */
 public final class Stock {
     /** More than a sender's part of a burst at the default rate. */

@@ -14,8 +14,10 @@ import org.agrona.collections.Long2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The second stage, for some of the accounts. It sweeps through the ticks behind the pair stages, where all that could
- * have happened is known, moving each effect from possible to certain and judging locks and answers on the way.
+ * The second of the checker's two stages, for some of the accounts: it checks balances, locks and rejections for lack
+ * of funds. It sweeps through time (in ticks) behind the pair stages, where all that could have happened is known, and
+ * moves each {@link Effect} from possible to certain. An answer is right if some order of the effects then in flight
+ * explains it.
  */
 public final class AccountStage implements Sink {
     /**

@@ -6,7 +6,10 @@ import kestrel.checker.recording.Sink;
 import kestrel.checker.recording.Varints;
 import org.agrona.collections.Long2ObjectHashMap;
 
-/** Effects that the sweep is far from, packed to about a quarter of their size, in one parcel for each span of ticks. */
+/**
+ * Compact storage for the {@link Effect}s that the {@link AccountStage}'s sweep will not reach for a while, as during
+ * an outage. They are packed to about a quarter of their size, in one parcel for each span of ticks.
+ */
 final class Backlog {
     private static final int MAX_EFFECT_BYTES = Effect.WORDS * Varints.MAX_BYTES;
 

@@ -13,8 +13,9 @@ import org.agrona.collections.Int2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A read must equal what was certain at its start, plus some of what was in flight. With little in flight every legal
- * combination is tried, across all assets together. With more, each figure is held to its bounds.
+ * Checks one read of an account's balances. The answer must equal what was certain when the read began, plus some of
+ * the effects that were in flight. With few in flight every legal combination is tried, across all assets together.
+ * With more, each figure is held to its bounds.
  */
 public final class BalanceRead extends Question {
     public static final int FIRST_ROW = 4;

@@ -4,8 +4,8 @@ import java.util.LinkedHashSet;
 import java.util.Set;
 
 /**
- * What is in flight for an account that has been asked about. Its questions share running sums, since a stall leaves
- * too many of both questions and effects open to show each to each.
+ * The effects that may or may not have happened yet for an account with open {@link Question}s, as running sums. The
+ * questions share those sums, since a stall leaves too many of both open to show each effect to each question.
  */
 final class InFlightEffects {
     final Swings possible = new Swings();

@@ -3,7 +3,11 @@ package kestrel.checker.accounts;
 import kestrel.checker.Violations;
 import kestrel.checker.recording.Header;
 
-/** An answer that the venue gave at some moment between two ticks, to be judged against all that could then have been. */
+/**
+ * An answer of the venue that depends on an account's state, such as a balance read or a rejection, waiting to be
+ * checked. The venue gave it at some moment between two ticks, so it is wrong only if no state that was possible in
+ * that interval explains it.
+ */
 abstract class Question {
     final long account;
     final long startTick;

@@ -1,6 +1,9 @@
 package kestrel.checker.accounts;
 
-/** How far some effects could move one asset's total and available balance, each down and up. */
+/**
+ * The bounds within which a set of in-flight effects can move one balance: how far down and how far up, for the total
+ * and for the available part. The checker uses them where trying every combination would take too long.
+ */
 final class Swing {
     static final int TOTAL = 0;
     static final int AVAILABLE = 2;

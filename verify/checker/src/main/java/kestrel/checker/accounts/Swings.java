@@ -2,7 +2,10 @@ package kestrel.checker.accounts;
 
 import org.agrona.collections.Int2ObjectHashMap;
 
-/** The running sums of some of one account's effects, for each asset. */
+/**
+ * A {@link Swing} for each asset of one account: the running bounds on what the effects added so far could do to its
+ * balances.
+ */
 final class Swings {
     private static final Swing NONE = new Swing();
 

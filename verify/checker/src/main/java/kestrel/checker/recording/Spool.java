@@ -11,8 +11,8 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongConsumer;
 
 /**
- * Keeps one pair stage's records and cuts, packed, to be checked once the traffic has ended. They are off the heap,
- * since growing that holds up the senders. One thread owns an instance.
+ * Buffers one pair stage's input, packed, so that it can be checked after the traffic has ended and takes no processor
+ * time from the run. It is off the heap, since growing that would hold up the senders. One thread owns an instance.
  */
 public final class Spool implements Sink, AutoCloseable {
     private static final int BLOCK_BYTES = 1 << 20;

@@ -1,6 +1,9 @@
 package kestrel.checker.spread;
 
-/** Names one stream of a spread check. */
+/**
+ * Identifies one stream between two stages of a check that is spread over machines, by its kind and the numbers of its
+ * writer and its reader.
+ */
 public record Route(Kind kind, int from, int to) {
     public enum Kind {
         /** From a recording to a pair stage. */

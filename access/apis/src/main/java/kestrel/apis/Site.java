@@ -5,7 +5,10 @@ import kestrel.pipeline.spec.ClusterSpec;
 import kestrel.platform.Address;
 import org.jspecify.annotations.Nullable;
 
-/** Where a gateway stands in its cluster, which whoever hosts it knows. Safe from any thread. */
+/**
+ * What the FIX and HTTP servers need to know of the gateway that hosts them: its name, its cluster, its TLS identity,
+ * and how to connect to it. Safe from any thread.
+ */
 public interface Site {
     /** The gateway's name in the cluster. */
     String name();

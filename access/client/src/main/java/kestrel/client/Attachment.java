@@ -10,7 +10,10 @@ import kestrel.protocol.funds.Reply;
 import kestrel.protocol.funds.RequestRun;
 import org.jspecify.annotations.Nullable;
 
-/** The session's dealings with one funds partition: attaching, sending and resending. */
+/**
+ * A client session's state with one funds partition: it attaches the session there, sends its numbered requests, and
+ * after a failover attaches again and resends those that have no answer.
+ */
 final class Attachment {
     /** A safety net: gateways say when to attach again, so this fires only if a message was lost unnoticed. */
     private static final long STALL_NANOS = 3_000_000_000L;

@@ -6,8 +6,10 @@ import kestrel.protocol.Request;
 import kestrel.protocol.funds.Reply;
 
 /**
- * What a fired timer has raised in one partition: funds refuses the session's orders until the client lifts it. An order is
- * <em>early</em> if its sender may not have heard of the firing when it first sent it. See {@link Proxy}.
+ * The client's side of the fence that funds raises in one partition when a cancel-on-disconnect timer fires. Funds then
+ * refuses the session's orders until the client lifts the fence, so that an order still in flight cannot outlive the
+ * cancel. An order is <em>early</em> if its sender may not have heard of the firing when it first sent it. See
+ * {@link Proxy}.
  */
 final class Fence {
     private static final long NOT_YET = Long.MAX_VALUE;

@@ -6,8 +6,9 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 
 /**
- * Stops the wait for events that a {@link Gap} has swallowed, or of requests whose answers funds has forgotten. Once the requests from before it are all answered, a sync
- * brings every event that they will ever have, so any of them that is still open has none to come.
+ * Closes a client's open requests whose results will never arrive, because a {@link Gap} swallowed them or funds has
+ * forgotten their answers. Once the requests from before the gap are all answered, a sync brings every event that they
+ * will ever have, so any that is still open then has none to come.
  */
 final class GapSweep {
     private static final long RETRY_NANOS = 100_000_000;

@@ -8,10 +8,12 @@ import kestrel.protocol.Request;
 import org.jspecify.annotations.Nullable;
 
 /**
- * For the venue's own APIs, whose clients act for a firm at the other end of a connection. That such a client runs, or has
- * heard of something, says nothing about the firm. So it renews timers only while the firm has lately been heard. And it lifts
- * the fence of a fired timer only at an order which the firm sent after it had heard of the firing, and of the refusal of every
- * order from before. The firm shows what it has heard by answering numbered questions.
+ * Cancel on disconnect for a {@link Client} that a FIX or WebSocket server runs on behalf of a firm. That such a client
+ * is alive, or has heard of something, says nothing about the firm at the other end of the connection.
+ *
+ * <p>So it renews timers only while the firm has lately been heard. After a timer has fired, it lifts the {@link Fence}
+ * only at an order which the firm sent after it had heard of the firing, and of the refusal of every earlier order. The
+ * firm shows what it has heard by answering numbered questions.
  */
 public final class Proxy {
     private final Client client;

@@ -1,6 +1,9 @@
 package kestrel.client;
 
-/** A session store whose appends travel with a client's requests, which can therefore follow them at once. */
+/**
+ * Sends a FIX session store's appends over the same connection as the client's requests. A request that must not be
+ * logged before its record in the store can then follow that at once, with no round trip.
+ */
 public final class SessionStoreCarrier {
     private final Client client;
     private final RemoteSessionStore sessionStore;

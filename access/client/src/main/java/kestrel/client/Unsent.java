@@ -6,7 +6,10 @@ import kestrel.protocol.Reason;
 import kestrel.protocol.Request;
 import kestrel.protocol.RequestCodec;
 
-/** A request that the client refuses itself, in its next step. */
+/**
+ * A request that the client library refuses without sending it. It is queued, so that the listener hears of the refusal
+ * in the client's next step, as it would of the venue's.
+ */
 record Unsent(Request request, long tag, Reason reason) {
     static Unsent copyOf(Request request, long tag, Reason reason) {
         return new Unsent(new Request().copyFrom(request), tag, reason);

@@ -7,7 +7,7 @@ import kestrel.pipeline.health.Vitals;
 import kestrel.pipeline.spec.ProcessSpec;
 
 /**
- * What the processes said when all were asked at once.
+ * The metrics of all processes from one round of polling, from which the web console draws its page.
  *
  * @param askedMillis by a clock that only rises while this gateway runs
  * @param connected those that could be asked, of which some may not have answered in time

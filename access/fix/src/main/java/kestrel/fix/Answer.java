@@ -5,7 +5,10 @@ import kestrel.client.ClientException;
 import kestrel.protocol.Reason;
 import org.jspecify.annotations.Nullable;
 
-/** What a call gave, or the reason for which funds turned it down. */
+/**
+ * The result of a FIX session's call to funds: a value, or the reason for which funds turned the call down. A denial
+ * must become a reject for the client, whereas a failed future ends the session.
+ */
 record Answer<V>(@Nullable V value, @Nullable Reason denial) {
     static boolean timedOut(@Nullable Throwable failure) {
         return failure != null && failure.getCause() instanceof ClientException e && e.timedOut();

@@ -7,8 +7,9 @@ import kestrel.protocol.Decoder;
 import kestrel.protocol.Encoder;
 
 /**
- * How far a session's messages have got on their way to the client, by MsgSeqNum. A reset needs it to bring those that
- * were not sent, and no others. A message is sent before the session store can say so, so a gateway's death leaves a few in doubt.
+ * Tracks, by MsgSeqNum, which of a FIX session's outgoing messages have been sent, and which the client has confirmed.
+ * After a sequence reset the session can then bring those that were never sent, and no others. A message is sent before
+ * the session store can record that, so a gateway's death leaves a few in doubt.
  */
 final class Delivery {
     /** An engine asks for a hole at its Logon, so only one that ignores its numbers has more than a few. */

@@ -2,7 +2,10 @@ package kestrel.fix;
 
 import kestrel.protocol.Reason;
 
-/** A request that the API turns down for one of the venue's reasons. */
+/**
+ * Thrown while a FIX request is being read, to reject it for one of the venue's own reasons. It has no stack trace, so
+ * that bad input is cheap to refuse.
+ */
 final class Denied extends RuntimeException {
     private static final long serialVersionUID = 1;
 

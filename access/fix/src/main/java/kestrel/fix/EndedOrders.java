@@ -4,8 +4,9 @@ import com.paritytrading.philadelphia.fix44.FIX44Enumerations.OrdStatusValues;
 import org.agrona.collections.Long2LongHashMap;
 
 /**
- * The OrdStatus with which the latest orders ended, for the cancels that raced with that. A shard forgets an order as it ends. This is
- * read from the session's reports, and so survives a move.
+ * Remembers the final OrdStatus of a FIX session's latest orders, for the reject of a cancel that came too late. A
+ * shard forgets an order as it ends, so it cannot say. This is rebuilt from the session's stored reports, and so
+ * survives a move to another gateway.
  */
 final class EndedOrders {
     static final char UNKNOWN = OrdStatusValues.Rejected;

@@ -23,9 +23,10 @@ import kestrel.state.RecordTable;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Starts a session's reports at the present. A client of its own notes a place in the logs and lists the open orders, which
- * disturbs no connection that has the session. The events then go on from no later than any page, and a row notes which of them it
- * has had. A drop copy's reports start after the last page, so that none of them is missing.
+ * Starts a FIX session's reports at the present, when it has no cursor to resume from. A temporary client (the
+ * <em>scout</em>) notes a place in the logs and lists the open orders, without disturbing a connection that may still
+ * have the session. The events then go on from no later than any page of that list, and each order's row notes which of
+ * them it has had. A drop copy's reports start after the last page, so that none of them is missing.
  */
 final class FreshStart {
     static final String TOO_MANY =

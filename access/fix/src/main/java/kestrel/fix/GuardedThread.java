@@ -14,7 +14,10 @@ import kestrel.platform.Platform;
 import kestrel.protocol.client.Notice;
 import kestrel.protocol.client.ReportCursor;
 
-/** One connection's way to its thread. What its tasks and listeners throw ends that connection, and not the gateway. */
+/**
+ * Wraps the shared FIX thread for one connection, so that an exception in any of its tasks or listeners closes only
+ * that connection, and not the gateway.
+ */
 final class GuardedThread implements ApiThread {
     private final ApiThread thread;
     private final Runnable end;

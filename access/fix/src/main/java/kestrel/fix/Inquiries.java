@@ -8,7 +8,10 @@ import kestrel.protocol.Reason;
 import kestrel.protocol.funds.Fate;
 import org.jspecify.annotations.Nullable;
 
-/** Asks funds about orders that the session does not know. Few calls are open at once, as each is retried while it is refused. */
+/**
+ * Asks funds for the status of orders that a FIX session's own table does not have. It queues the questions and keeps
+ * few open at once, since each is retried for as long as funds refuses it.
+ */
 final class Inquiries {
     private static final int MAX_OPEN = 64;
     private static final Duration PATIENCE = Duration.ofSeconds(2);

@@ -8,8 +8,8 @@ import kestrel.protocol.Decoder;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The accounts of each undecided mass cancel, by its MsgSeqNum, so that a copy covers the same ones. No later order
- * reaches funds before this is durable.
+ * Records in the session store which accounts each undecided mass cancel covers, by its MsgSeqNum, so that a resend of
+ * it after a failover covers the same ones. No later order reaches funds before this is durable.
  */
 final class MassScopes {
     private final SessionStore sessionStore;

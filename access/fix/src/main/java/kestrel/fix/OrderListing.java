@@ -14,7 +14,10 @@ import kestrel.protocol.Request;
 import kestrel.protocol.client.Accounts;
 import kestrel.protocol.funds.OpenOrder;
 
-/** One try at listing the open orders that a session follows. They come a page at a time, each true at its own place in the logs. */
+/**
+ * One attempt to fetch from funds the open orders of a FIX session's accounts, from which its table of orders is built
+ * or repaired. They come a page at a time, and each page is true at its own place in the logs.
+ */
 final class OrderListing {
     static final int FEW_ACCOUNTS = 8;
 

@@ -22,8 +22,9 @@ import kestrel.protocol.funds.OpenOrder;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The pairs that a session has quoted for each account, whether the ladder there is its own, and whether any of that stands or is
- * on its way. Kept on its session store.
+ * Tracks where a FIX session has quotes: for each account and pair, whether the ladder there is still this session's,
+ * and whether any of its levels stand or are on their way. Another session may take a pair over, and this decides which
+ * one is told of the fills. It is kept in the session store.
  */
 final class QuotedPairs {
     static final int MAX_PAIRS = 16_384;

@@ -5,8 +5,9 @@ import java.util.ArrayDeque;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The messages that a stalled session has read on its way to the client's confirmations, until their turn comes. Those that
- * do not fit are dropped, and the gap in their numbers brings them again.
+ * Buffers a stalled FIX session's incoming messages. The session acts on no request until the client confirms its
+ * reports, but must read on to find that confirmation. Messages that do not fit are dropped, and the gap in their
+ * MsgSeqNums has them resent.
  */
 final class ReadAhead {
     private static final int OVERHEAD_BYTES = 24;

@@ -8,8 +8,9 @@ import kestrel.client.Report;
 import kestrel.protocol.OrderState;
 
 /**
- * What is known of the order that had a reversed trade. An id is free again once its order has ended, so an order with the id is this
- * one only if it had begun to fill by that trade, and had not ended.
+ * Pieces together, from a FIX session's stored reports, the state of the order whose trade an operator has reversed,
+ * for the trade cancel report. An id is free again once its order has ended, so an order with the id is this one only
+ * if it had begun to fill by that trade, and had not ended.
  */
 final class ReversedOrder {
     final Report reversal;

@@ -8,7 +8,11 @@ import kestrel.protocol.Listing;
 import kestrel.protocol.Request;
 import kestrel.protocol.Stamp;
 
-/** The short numbers that a session's connections have had in each funds partition, which its requests carry in the shards' logs. */
+/**
+ * Lets a FIX session recognise its own requests in the shards' logs, also after a failover. A request there carries
+ * only the short number that funds gave its sender, so this keeps, in the session store, the numbers that the session
+ * has had in each partition.
+ */
 final class Senders {
     /** A session's short numbers change only when funds evicts it, so older ones are long finished with. */
     private static final int MAX_SENDERS = 4 * Stamp.MAX_PARTITIONS;

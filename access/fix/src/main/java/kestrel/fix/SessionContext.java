@@ -6,7 +6,10 @@ import java.util.function.Consumer;
 import kestrel.client.Markets;
 import org.jspecify.annotations.Nullable;
 
-/** What a session gives its parts. */
+/**
+ * The services that a FIX {@link Session} offers the classes that it is made of: scheduling on its thread, the ways to
+ * end the session, the listing and the time.
+ */
 interface SessionContext {
     /** Has the session do its work at the end of this turn. */
     void wake();

@@ -17,7 +17,10 @@ import kestrel.protocol.Words;
 import kestrel.protocol.client.Notice;
 import org.jspecify.annotations.Nullable;
 
-/** The messages that no request caused. */
+/**
+ * Builds the FIX messages that a session gets without asking: a pair's trading status, and news of the venue. It
+ * remembers what each pair's last one said, since halts and pauses come by different logs, in either order.
+ */
 final class StatusMessages {
     static final String GAP = "gap";
     static final String GAP_CLOSED = "gap_closed";

@@ -7,7 +7,11 @@ import kestrel.protocol.Encoder;
 import kestrel.protocol.client.ReportCursor;
 import org.jspecify.annotations.Nullable;
 
-/** A session's place in the shards' logs. Each block ends with the places that have moved since the one before. */
+/**
+ * Keeps a FIX session's position in the shards' logs in its session store, so that another gateway can resume its
+ * reports with none missed or repeated. Each block of the store ends with the positions that have moved since the block
+ * before.
+ */
 final class StoredCursor {
     private static final long NOWHERE = Long.MAX_VALUE;
 

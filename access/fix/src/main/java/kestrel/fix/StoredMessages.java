@@ -10,8 +10,10 @@ import kestrel.protocol.Encoder;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Decides when a session store is restated and how much of it stays. Messages stay for resending until the client has shown that it
- * has them, and enough messages have followed them. A session store that is mostly other records has its messages moved to its end.
+ * Compaction of a FIX session store: decides when to write a <em>restatement</em> (a checkpoint of the session's
+ * state), and how much before it can be trimmed. Messages stay for resending until the client has confirmed them, and
+ * enough have followed. If a store is mostly other records, its messages are copied to its end, so that the rest can
+ * go.
  */
 final class StoredMessages {
     private static final int HISTORY_BYTES = 1 << 20;

@@ -9,7 +9,10 @@ import kestrel.protocol.TextIds;
 import kestrel.protocol.UnlistedPair;
 import org.jspecify.annotations.Nullable;
 
-/** An incoming request, until it is decided, with what its answer must echo. */
+/**
+ * A FIX client's request while it waits for the venue's decision: its MsgSeqNum, and the fields that its answer must
+ * echo, such as the ClOrdID.
+ */
 final class Ticket {
     static final long NO_PROPOSAL = -1;
 

@@ -11,8 +11,10 @@ import kestrel.protocol.Request;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Holds a new order back until it cannot reach the funds log before the session store's record of it, and what the client sent after
- * it, so that nothing overtakes it. Every request also waits for the record of the number that it will carry in the shard logs.
+ * Enforces write-ahead order between a FIX session's store and the funds log. A new order is held until it cannot reach
+ * the log before the store's record of it, so a gateway that takes the session over knows of every order that may
+ * exist. What the client sent after it waits too, so that nothing overtakes it. Every request also waits for the record
+ * of the number that it will carry in the shards' logs.
  */
 final class WriteAhead {
     private static final int MAX_SPARES = 256;

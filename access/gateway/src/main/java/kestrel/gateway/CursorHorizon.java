@@ -15,9 +15,10 @@ import kestrel.protocol.funds.Reply;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Tells a cursor that is ahead of this gateway from one that is ahead of the logs, which would otherwise wait in silence.
- * Funds says how far the shards have got, behind the barrier that covers every report told. A cursor that is still ahead
- * once the gateway has read that far names entries which this history does not have.
+ * Detects a resuming client's cursor that lies beyond the end of the logs, which would otherwise wait for reports in
+ * silence. Usually such a cursor is only ahead of this gateway. So funds is asked how far the shards have got, behind a
+ * barrier that covers every report told. A cursor that is still ahead once the gateway has read that far names entries
+ * which this history does not have.
  */
 final class CursorHorizon implements Agent {
     /** A gateway is usually only a moment behind the one that a client comes from. */

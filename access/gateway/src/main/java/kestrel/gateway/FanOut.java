@@ -4,9 +4,10 @@ import java.util.LinkedHashSet;
 import java.util.SequencedSet;
 
 /**
- * One key's share of the work of writing an event many times over, for connections that follow the same account. The
- * first few copies of each are free. When a key runs out, its further subscriptions are set aside, and catch up in
- * turn. Their connections stay, since those carry requests and the renewals of timers.
+ * A token bucket that limits one key's fan-out: the work of writing each event to many connections that follow the same
+ * account. It keeps that key from slowing the gateway for others. The first few copies of each event are free. When a
+ * key runs out, its further subscriptions are set aside, and catch up in turn. Their connections stay, since those
+ * carry requests and the renewals of timers.
  *
  * <p>To wake a connection costs far more than to write a copy, above all in an API. So further copies wait in their connections,
  * which are sent all that they hold in turn.

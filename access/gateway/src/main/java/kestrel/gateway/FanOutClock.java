@@ -3,8 +3,9 @@ package kestrel.gateway;
 import java.util.function.DoubleSupplier;
 
 /**
- * The time by which a key earns its {@link FanOut}. That has fixed prices, for threads that get a core when they want one, so
- * this runs slower while other programs keep the gateway waiting. It recovers gradually, since the lighter load shortens that wait.
+ * The clock that refills the {@link FanOut} buckets. Their prices assume that the gateway gets a core whenever it wants
+ * one, so this clock runs slower while other programs starve it. It speeds up again gradually, since the lighter load
+ * itself shortens the wait for a core.
  */
 final class FanOutClock {
     private static final double SLOWEST = 1.0 / 16;

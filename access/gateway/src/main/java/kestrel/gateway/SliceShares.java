@@ -6,7 +6,10 @@ import java.util.Map;
 import java.util.Objects;
 import kestrel.protocol.client.Accounts;
 
-/** Bounds what each key's subscriptions add to the work of the {@link SubscriptionIndex}, which every event pays for. */
+/**
+ * Limits how many ranges and moduli of accounts one key may subscribe to on a gateway. Every event is looked up in the
+ * {@link SubscriptionIndex}, so one key's intricate subscriptions would slow all reports.
+ */
 final class SliceShares {
     /** A lookup visits each. */
     static final int MAX_MODULI = Accounts.MAX_MODULI;

@@ -6,7 +6,10 @@ import kestrel.protocol.client.ReportCursor;
 import kestrel.protocol.client.ReportWriter;
 import org.jspecify.annotations.Nullable;
 
-/** One connection's place in every shard's log. */
+/**
+ * One connection's subscription to reports: its accounts, where the reports go, and its position in each shard's log,
+ * with the {@link Feed} that is serving it there.
+ */
 final class Subscription {
     final Accounts accounts;
     final ReportSink sink;

@@ -10,8 +10,9 @@ import kestrel.protocol.Encoder;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Shows that a reader has taken what a derived log held at a given time. A twin that is cut off from funds stays live and looks
- * like a quiet market, so one twin's word is not enough. It takes that of every twin, or else that of funds.
+ * Proves that a market data reader is up to date: that it has taken all that a shard's log held at a given time. A twin
+ * that is cut off from funds stays live and looks like a quiet market, so one twin's word is not enough. It takes that
+ * of every twin, or else that of funds.
  */
 final class Freshness {
     static final long NEVER = Long.MIN_VALUE;

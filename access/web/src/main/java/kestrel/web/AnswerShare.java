@@ -3,7 +3,10 @@ package kestrel.web;
 import kestrel.platform.MemoryBudget;
 import org.jspecify.annotations.Nullable;
 
-/** What one call has taken of its key's memory for answers, and of its places for lists. It belongs to one thread. */
+/**
+ * The memory that one HTTP or WebSocket call has reserved for its answer, out of its key's budget, and its place among
+ * the key's concurrent lists. Releasing it gives both back. It belongs to one thread.
+ */
 final class AnswerShare {
     private final MemoryBudget memory;
     private final String keyId;

@@ -4,7 +4,11 @@ import java.util.ArrayDeque;
 import java.util.List;
 import java.util.function.LongConsumer;
 
-/** The operations that a stream has read and has yet to serve, and the place among them of the peer's last answer to a ping. */
+/**
+ * The queue of operations that a trading WebSocket has read and not yet served. It also keeps the client's latest
+ * answer to a ping in its place among them, since cancel on disconnect may count that answer only after what was sent
+ * before it.
+ */
 final class Backlog {
     private final ArrayDeque<Fields> operations = new ArrayDeque<>(1);
     private final LongConsumer onAnswer;

@@ -31,7 +31,10 @@ import kestrel.protocol.funds.FillsMark;
 import kestrel.protocol.funds.OpenOrder;
 import org.jspecify.annotations.Nullable;
 
-/** The operations that are not requests, alike over HTTP and WebSocket. Funds checks the key's rights to each. */
+/**
+ * Serves the API's reads and other calls, which are all its operations but orders, cancels, replaces and quotes. It
+ * makes each call and writes its answer as JSON, alike for HTTP and WebSocket. Funds checks the key's rights to each.
+ */
 final class Calls {
     private static final int DEFAULT_ROWS = 100;
     private static final int LEVEL_BYTES = 48;

@@ -6,7 +6,10 @@ import kestrel.protocol.Reason;
 import kestrel.protocol.Words;
 import kestrel.protocol.client.Closure;
 
-/** What custody is told of the venue's epoch, and may ask of it. */
+/**
+ * Writes and checks the fields by which a custody system tells the real venue from one that a restore has superseded:
+ * the payout log's epoch, and the history. A request that names a later one than this gateway knows is refused.
+ */
 final class Epochs {
     private Epochs() {}
 

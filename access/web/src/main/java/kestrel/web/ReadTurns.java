@@ -7,9 +7,10 @@ import java.util.Objects;
 import java.util.SequencedSet;
 
 /**
- * Bounds how often one key's WebSockets on a thread have the same question open in funds. Those beyond the bound take turns. Other
- * questions never wait for them, so reads that are stuck on a dead shard hold up only reads that would be stuck too. Lists of orders, which are large, are also
- * bounded for the key, in each funds partition by itself, since one that is away keeps its places.
+ * Limits how many identical reads one key's WebSockets on a thread have open in funds at once. Those beyond the limit
+ * take turns. Different reads never wait for them, so reads that are stuck on a dead shard hold up only reads that
+ * would be stuck too. Lists of orders, which are large, are also limited for the key, in each funds partition by
+ * itself, since one that is down keeps its places.
  */
 final class ReadTurns {
     /** Funds sends a key one list at a time anyway. */

@@ -8,7 +8,10 @@ import kestrel.protocol.Request;
 import kestrel.protocol.UnlistedPair;
 import org.jspecify.annotations.Nullable;
 
-/** What the gateway knows of a request, and funds' answer lacks: the name of a pair that is not listed, and why its terms are bad. */
+/**
+ * Details that the gateway keeps of an invalid request while funds decides it, and adds to the answer: the name of a
+ * pair that is not listed, and what is wrong with the terms. Funds' own answer has neither.
+ */
 record RequestNote(String pairName, @Nullable HttpError badTerms) {
     void write(Report answer, Markets markets, Json out) {
         if (badTerms != null && TermsReader.upholdsFault(answer)) {

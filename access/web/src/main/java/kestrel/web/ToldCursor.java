@@ -4,7 +4,11 @@ import kestrel.pipeline.spec.Tuning;
 import kestrel.protocol.Stamp;
 import kestrel.protocol.client.ReportCursor;
 
-/** How old the cursor is that a stream last told its peer. A resumed stream's first is as old as the one that it came with. */
+/**
+ * Decides when a quiet WebSocket must send its client a newer cursor, so that the one which the client would resume
+ * from never grows so old that the logs have been trimmed past it. A resumed stream's first cursor is as old as the one
+ * that it came with.
+ */
 final class ToldCursor {
     private static final long MOST_STAMPS_BEHIND = Stamp.at(Tuning.CURSOR_NANOS / 1000);
 

@@ -3,7 +3,10 @@ package kestrel.platform;
 import java.io.PrintWriter;
 import java.io.StringWriter;
 
-/** Tells the operator of bugs that a client can bring about again and again, though not so often as to fill a disk. */
+/**
+ * Writes the stack trace of an exception in an API to the diagnostic log, at most once in ten seconds. A client may be
+ * able to trigger the same bug again and again, which must not fill the disk.
+ */
 public final class BugNotes {
     private static final long GAP_NANOS = 10_000_000_000L;
 

@@ -3,7 +3,10 @@ package kestrel.platform;
 import java.util.HashMap;
 import java.util.Map;
 
-/** Memory that keys ask for before they use it. Safe from any thread. */
+/**
+ * A memory budget shared among API keys, which reserve bytes before they use them. No key can take all of it, and a
+ * quarter is kept for keys that hold little. Safe from any thread.
+ */
 public final class ByteShares {
     /** So one key can have seven eighths of the common part, and the next seven eighths of the rest. */
     private static final int HELD_PER_FREE = 7;

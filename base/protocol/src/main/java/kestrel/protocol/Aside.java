@@ -1,8 +1,9 @@
 package kestrel.protocol;
 
 /**
- * One time that a shard was set aside: it keeps its input from a stamp on without matching it. These are never
- * forgotten, since a replay must do the same.
+ * Records in the venue's configuration that an operator has set a shard aside, because it fails on some batch: from
+ * that stamp on it stores its input without matching it. These records are never dropped, since a replay must do the
+ * same.
  *
  * @param ended whether the shard has been told to go on
  */

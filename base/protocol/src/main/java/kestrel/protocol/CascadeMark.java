@@ -1,8 +1,9 @@
 package kestrel.protocol;
 
 /**
- * Stands before the stops that a request has triggered, and again after them, which may be in a later entry. Funds counts the request
- * as unanswered in between, so that a read waits for their trades.
+ * A record in a shard's log that brackets the stops which one request has triggered: one goes before them, and one
+ * after, perhaps in a later entry. Funds counts the request as unanswered in between, so that a read waits for their
+ * trades.
  *
  * @param account whose request it was
  * @param pairSeq that request's

@@ -1,8 +1,9 @@
 package kestrel.protocol;
 
 /**
- * The rest of a {@link PlainResult} whose request is marked once, or has a label, as every request of a text API does. It finds the
- * texts and the order's states in the entry's bytes, and makes no object of them.
+ * Extends the fast path of {@link PlainResult} to requests that are marked once or have a label, as all from FIX and
+ * HTTP do. It finds the texts and the order's states in the entry's bytes, so that they can be copied to a client's
+ * frame with no object made.
  */
 final class NamedResult {
     private static final int MAX_EVENTS = 3;

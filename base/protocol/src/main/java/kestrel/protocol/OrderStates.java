@@ -2,7 +2,10 @@ package kestrel.protocol;
 
 import org.jspecify.annotations.Nullable;
 
-/** The states of tracked orders that came before the current record of a shard's log, or of a frame of reports. */
+/**
+ * Reads the order states that may precede a record in a shard's log, or in a frame of reports. They give the terms,
+ * label and filled amounts of the tracked orders that the record concerns.
+ */
 public final class OrderStates {
     /** Of the request's order, or of an own order that the request ends. */
     public @Nullable OrderState requester;

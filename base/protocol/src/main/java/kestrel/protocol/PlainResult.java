@@ -4,8 +4,9 @@ import static kestrel.protocol.VarintWindow.READ_BYTES;
 import static kestrel.protocol.VarintWindow.after;
 
 /**
- * A request in a shard's log that has no options but its names, and touches no order but its own, with its one or two events. Nine in ten
- * are like that. Only its head is decoded; the rest is found by counting where varints end, and can be copied as it is.
+ * The fast path for reading a shard's log: a request that has no options but its names, and touches no order but its
+ * own, with its one or two events. Nine in ten are like that. Only its head is decoded. The rest is found by counting
+ * where varints end, and can be copied to a client's frame as it is.
  *
  * <p>The kinds of request and the lengths of their numbers are as good as random, so nothing here branches on them.
  */

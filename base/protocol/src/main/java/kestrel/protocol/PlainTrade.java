@@ -3,8 +3,9 @@ package kestrel.protocol;
 import static kestrel.protocol.VarintWindow.after;
 
 /**
- * A trade amid a sweep in a shard's log, with its maker's {@code done}: the taker has traded before, the maker fills at once, and neither
- * has options or a fee class. A crash is little else. Its numbers are found by where they end, and are copied as they are.
+ * The fast path for the trades of a sweep, as a shard's log is turned into clients' reports. It takes a trade with its
+ * maker's {@code done}, where the taker has traded before, the maker fills at once, and neither has options or a fee
+ * class. A market crash is little else. The numbers are not decoded: they are found by where they end, and copied.
  */
 public final class PlainTrade {
     private static final int MAKER_DONE =

@@ -6,7 +6,11 @@ import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/** What a quote's fields mean, and the ways in which one fails. A quote that has failed pulls its account's ladder. */
+/**
+ * Helpers for a market maker's quote, which is a {@link Request} that replaces the account's whole ladder of bids and
+ * offers on a pair: what its fields mean, and the ways in which it fails. A quote that has failed pulls the ladder, so
+ * that no stale price stays.
+ */
 public final class Quotes {
     /** The longest window of a maker's protection. It bounds the fills that a shard must remember. */
     public static final long MAX_WINDOW_MILLIS = 60_000;

@@ -4,7 +4,8 @@ import java.util.List;
 import java.util.stream.Stream;
 
 /**
- * What holds for the venue as a whole.
+ * The venue-wide part of the public {@link Listing}: whether trading is halted, and the histories that restores and
+ * forced promotions have begun.
  *
  * @param histories those that restores and forced promotions began, oldest first
  * @param begunBy of the last of them

@@ -3,8 +3,9 @@ package kestrel.protocol;
 import java.nio.charset.StandardCharsets;
 
 /**
- * Stands in {@link Request#pair} for a name that an API cannot find. The API may have missed the pair's listing, so only
- * funds can say that there is no such pair, and only funds can remember having said so.
+ * Encodes a pair's name that an API cannot find as a negative {@link Request#pair}, so that the request still goes to
+ * funds. The API may only have missed the pair's listing. Funds alone can say that there is no such pair, and remember
+ * that answer for a retry.
  */
 public final class UnlistedPair {
     private UnlistedPair() {}

@@ -4,6 +4,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import org.jspecify.annotations.Nullable;
 
+/** Waits for a future from a thread that may block, and rethrows the task's own exception. */
 public final class Futures {
     private Futures() {}
 

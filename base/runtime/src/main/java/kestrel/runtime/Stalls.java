@@ -2,7 +2,10 @@ package kestrel.runtime;
 
 import java.util.ArrayDeque;
 
-/** The moments for which a whole process has lately stood still. */
+/**
+ * The recent pauses of a whole process, as when the host took its processors, and the share of the last half second
+ * that they add up to. It is one measure of how starved the process is.
+ */
 final class Stalls {
     static final long WINDOW_NANOS = 500_000_000;
 

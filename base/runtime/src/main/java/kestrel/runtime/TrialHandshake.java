@@ -6,7 +6,10 @@ import io.netty.handler.codec.DecoderException;
 import kestrel.platform.Address;
 import kestrel.platform.Tls;
 
-/** Dials an identity in memory, so that it is judged exactly as its peers would judge it. */
+/**
+ * Validates a TLS key and certificate by running a whole handshake against them in memory, so that they are judged
+ * exactly as a peer would judge them.
+ */
 public final class TrialHandshake {
     private TrialHandshake() {}
 

@@ -39,7 +39,11 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
 
-/** Asked to stop, a funds leader first hands over, and every log is synced. After that every stop is a crash, so that path is always tested. */
+/**
+ * Runs one process of a cluster: builds its event loop, node, APIs and metrics port, and runs until it is stopped. On a
+ * signal to stop, a funds leader first hands over, and every log is synced. After that every stop is a crash, so the
+ * path of recovery is always tested.
+ */
 @Command(name = "node", description = "Runs one of a cluster's processes in the foreground.")
 public final class NodeCommand implements Runnable {
     private static final long LEAVING_MILLIS = 20_000;

@@ -5,7 +5,10 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import kestrel.cluster.ClusterFolder;
 
-/** Tells a planned start from a recovery, which nothing may slow. Only speed depends on it, so nothing is synced. */
+/**
+ * Marks with a file that a process was stopped in good order. Its next start is then a planned one, which may wait for
+ * a warm-up, whereas nothing may slow a recovery. Only speed depends on it, so nothing is synced.
+ */
 public final class CleanStops {
     private CleanStops() {}
 

@@ -7,7 +7,10 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.stream.Stream;
 
-/** What a JVM's compilers are doing, from what Linux says of its threads. Elsewhere they seem quiet. */
+/**
+ * Tells when a JVM's JIT compilers have gone quiet, which ends a warm-up, or are starved of processor time. It reads
+ * their threads' times from Linux's {@code /proc}. On other systems they seem quiet.
+ */
 public final class Compilers {
     public enum Activity {
         QUIET,

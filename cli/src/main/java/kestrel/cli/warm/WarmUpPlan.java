@@ -13,7 +13,8 @@ import kestrel.protocol.Listing;
 import kestrel.protocol.Words;
 
 /**
- * What a throwaway cluster is like, and what it does.
+ * The shape and the traffic of the throwaway cluster in which a warm-up gets the JIT compiler to optimise the hot code.
+ * It is passed to the driver's JVM as arguments.
  *
  * @param rate messages a second of the driver's traffic, or zero if the traffic comes from outside
  * @param hosted the processes that run inside real ones, each as a {@link WarmUpNode}. The driver runs all others

@@ -7,7 +7,10 @@ import java.util.Optional;
 import kestrel.cluster.ClusterFolder;
 import kestrel.cluster.CommandException;
 
-/** A process of a throwaway cluster, for a real process to play. {@code up} leaves it in a file, which is read once. */
+/**
+ * Tells a starting process which process of the throwaway cluster it should run during a warm-up. {@code up} leaves it
+ * in a file, which is read once.
+ */
 record WarmUpRole(long driverPid, String name, Path throwaway) {
     private static final String VERSION = "1";
 

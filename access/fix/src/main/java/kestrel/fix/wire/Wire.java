@@ -11,7 +11,10 @@ import kestrel.client.TextBuffer;
 import kestrel.protocol.Bytes;
 import org.jspecify.annotations.Nullable;
 
-/** One thread's engine, shared by its connections: it parses one message at a time, and writes one at a time. */
+/**
+ * The FIX parser and message writer of one thread, shared by its connections so that each needs no buffers of its own.
+ * It parses one message at a time, and writes one at a time.
+ */
 public final class Wire {
     public static final int MAX_FIELDS = 100;
     /** Of a MassQuote or a QuoteCancel. */

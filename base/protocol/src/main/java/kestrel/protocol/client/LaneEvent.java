@@ -8,7 +8,10 @@ import kestrel.protocol.Listing;
 import kestrel.protocol.PhaseChange;
 import org.jspecify.annotations.Nullable;
 
-/** What the transfer lane holds for clients. */
+/**
+ * An event for clients that comes from the transfer lane, and not from a shard: a {@link Notice}, such as a deposit or
+ * a halt, or a {@link ReversedFill}.
+ */
 public sealed interface LaneEvent permits Notice, ReversedFill {
     /** The {@link #account} of an event that concerns all. */
     long EVERYONE = -1;

@@ -7,7 +7,10 @@ import kestrel.protocol.Key;
 import kestrel.protocol.funds.Call.Transfers.Row;
 import kestrel.protocol.operate.RetireBatch.Digest;
 
-/** Funds' own digest of rows of transfers. It takes them one at a time, so it does not depend on where chunks ended. */
+/**
+ * A chained SHA-256 digest over the rows of a batch of transfers, by which funds checks that a batch which is sent
+ * again has the same rows. It takes them one at a time, so it does not depend on how the batch was cut into chunks.
+ */
 public final class RowChain {
     public static final Digest EMPTY = new Digest(0, 0);
 

@@ -7,7 +7,8 @@ import kestrel.protocol.Listing;
 import kestrel.protocol.Venue;
 
 /**
- * A funds partition's question about the others' room for deposits of an asset, or one of their answers. It moves no money.
+ * A step of the exchange by which funds partitions share out the room for deposits, so that an asset's total never
+ * overflows 63 bits: one partition's question, or another's answer. It moves no money.
  *
  * @param round the asker's name for the question
  * @param donor the partition that is asked to hand room over, or {@link #NOBODY}

@@ -12,7 +12,10 @@ import kestrel.client.TransferBatch;
 import kestrel.protocol.Listing;
 import kestrel.protocol.funds.Call.Transfers.Row;
 
-/** Traffic that is mostly ordinary, so that the compiler favours that, with enough of the other days to reach their code. */
+/**
+ * The generated orders of a warm-up. They are mostly ordinary, so that the JIT compiler optimises for those, with
+ * enough of the other workloads to reach their code too.
+ */
 final class MixedDay {
     private static final long IDS_EACH = 1L << 24;
 

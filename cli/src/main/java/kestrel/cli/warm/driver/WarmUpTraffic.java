@@ -18,7 +18,10 @@ import kestrel.protocol.client.Accounts;
 import kestrel.runtime.EventLoop;
 import org.jspecify.annotations.Nullable;
 
-/** The clients and the operator of a throwaway cluster. It sends no faster than it is answered. */
+/**
+ * Sends a warm-up's traffic to the throwaway cluster, as its clients and its operator. It sends no faster than it is
+ * answered.
+ */
 final class WarmUpTraffic implements Agent {
     private static final int MAX_OUTSTANDING = 1000;
     private static final long MAX_BEHIND_NANOS = 5_000_000;

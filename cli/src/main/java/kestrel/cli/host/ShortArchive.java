@@ -20,7 +20,11 @@ import kestrel.pipeline.UnreadStretch;
 import kestrel.runtime.FolderDisk;
 import kestrel.runtime.Futures;
 
-/** A file by which a stopping funds member tells {@code down} that it has not archived all. It outlasts a member that hangs. */
+/**
+ * A marker file by which a stopping funds member tells {@code kestrel down} that the end of its log is not in the
+ * archive yet, so that the command can warn the operator. It is written before the stop, so it is there even if the
+ * member hangs.
+ */
 final class ShortArchive {
     /** The first step lists every file, which is slow in a large bucket. */
     private static final Duration LONGEST_SILENCE = Duration.ofMinutes(2);

@@ -18,9 +18,9 @@ import kestrel.state.Memory;
 import kestrel.state.ReplicatedMachine;
 
 /**
- * The state machines on one thread. In a cluster each has a core's cache to itself, and funds lives on that. So a pilot leads
- * the shards and settlement, and the leader and the follower that are timed then go through a whole turn's batches, one after
- * the other.
+ * A microbenchmark of funds, the shards and settlement on one thread, with no I/O. In a cluster each has a core's cache
+ * to itself, which funds depends on. So an untimed pilot leader drives the shards and settlement first, and the leader
+ * and the follower that are timed then each go through a whole turn's batches.
  */
 final class Chain {
     enum Stage {

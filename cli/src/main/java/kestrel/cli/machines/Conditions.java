@@ -6,7 +6,8 @@ import java.util.Map;
 import kestrel.protocol.funds.RequestRun;
 
 /**
- * What a rig's leader meets, written as in {@code binary:rate=1500000:run=16}. The defaults are kinder than a loaded cluster is.
+ * The options of one variant in the state machines' microbenchmark, written as in {@code binary:rate=1500000:run=16}.
+ * The defaults are kinder than a loaded cluster is.
  *
  * @param rate orders stay open for a time, so a higher rate means more of them
  * @param run the most requests in one message

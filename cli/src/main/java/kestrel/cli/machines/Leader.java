@@ -15,7 +15,10 @@ import kestrel.state.Leadership;
 import kestrel.state.Memory;
 import org.jspecify.annotations.Nullable;
 
-/** A funds leader in a frame in which each batch commits a few batches later. */
+/**
+ * Runs a funds leader for the state machines' microbenchmark, in place of the real replication: nothing is stored or
+ * sent, and each batch commits a few batches later.
+ */
 final class Leader implements LeaderContext {
     private final Memory memory = new Memory();
     final FundsMachine machine = new FundsMachine(memory, 0);

@@ -20,7 +20,11 @@ import kestrel.protocol.operate.SetPairState;
 import kestrel.protocol.operate.SetReference;
 import kestrel.protocol.operate.WithReference;
 
-/** Whether an action that was decided some time ago still holds. The venue has neither reference prices nor pauses. */
+/**
+ * Checks whether an operator's action that was decided some time ago is still in force, for the rerun of a command that
+ * was interrupted. Most can be read off the venue's configuration. Reference prices and breakers' pauses are not in
+ * that, so they are looked up in the ledger and in funds.
+ */
 record Aftermath(ClusterFolder folder, BlockingClient client, Venue venue) {
     boolean holds(Operation operation) {
         return switch (operation) {

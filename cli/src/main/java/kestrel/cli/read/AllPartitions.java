@@ -9,7 +9,10 @@ import kestrel.client.BlockingClient;
 import kestrel.cluster.CommandException;
 import kestrel.cluster.Progress;
 
-/** Lists every account, so that a funds partition that is away holds back only its own rows. */
+/**
+ * Prints a listing of all accounts partition by partition, the reachable ones first, so that a funds partition that is
+ * down holds back only its own rows.
+ */
 final class AllPartitions {
     private AllPartitions() {}
 

@@ -29,8 +29,10 @@ import kestrel.state.StateMachine;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The durable side of one copy of a service, the same for all three kinds: it recovers the log and the state, takes
- * snapshots, trims, repairs, and starts afresh from another copy's snapshot when its own files cannot catch up.
+ * The durable storage of one replica of a service, the same for funds, shards and settlement. It owns the log and the
+ * snapshots: it recovers the state at a start, takes snapshots, trims and repairs the log, and starts afresh from
+ * another replica's snapshot when its own files cannot catch up. Each of those is a class of its own, which this one
+ * coordinates.
  */
 public final class Store<M extends StateMachine> {
     /**

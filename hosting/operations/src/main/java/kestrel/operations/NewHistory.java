@@ -2,6 +2,7 @@ package kestrel.operations;
 
 import java.util.List;
 import java.util.function.Consumer;
+import kestrel.state.Invariant;
 import kestrel.protocol.History;
 import kestrel.protocol.Listing;
 import kestrel.protocol.Rulebook;
@@ -10,7 +11,19 @@ import kestrel.protocol.operate.SetHalted;
 import kestrel.replication.OfflineLog;
 import kestrel.state.Leadership;
 
-/** What a restore adds to the funds logs that it has kept. It touches no folder, so the simulator's restores use it too. */
+/**
+ * The last step of a restore: appends to each funds log the entries that begin a new history. It touches no folder, so the
+ * simulator's restores use it too.
+ *
+ * <p>Invariants, each checked before the restored folder can be started:
+ *
+ * <ul>
+ *   <li>The new history's number is above the old one's, so no cursor or trade id of one passes for the other's.
+ *   <li>Every partition has logged the new history. One that had not would go on as part of the old venue.
+ *   <li>The venue is halted, so it takes no order and pays nothing until an operator opens it.
+ *   <li>Every log ends after all that the restore has kept, so the shards see the new history after the old.
+ * </ul>
+ */
 public final class NewHistory {
     private NewHistory() {}
 
@@ -21,6 +34,7 @@ public final class NewHistory {
      */
     public static Venue venue(Venue last, History begun, boolean needsWitness) {
         Listing listing = last.listing();
+        Invariant.check(begun.number() > listing.history(), "a restore begins a later history");
         return new SetHalted(true)
                 .applyTo(last.withListing(listing.with(listing.standing().with(begun, History.Cause.RESTORE))))
                 .withSites(last.sites().alone())
@@ -41,6 +55,12 @@ public final class NewHistory {
             partitions
                     .get(partition)
                     .beginHistory(first.stamp(), partition, leadership -> leadership.configure(logged));
+        }
+        for (OfflineLog log : partitions) {
+            Listing listing = log.venue().listing();
+            Invariant.check(listing.history() == venue.listing().history(), "every partition has the new history");
+            Invariant.check(listing.isHalted(), "a restored venue starts halted");
+            Invariant.check(log.stamp() > afterStamp, "a new history begins after all that was kept");
         }
         return logged;
     }

@@ -47,7 +47,18 @@ import kestrel.runtime.FolderDisk;
 import kestrel.state.Leadership;
 import org.jspecify.annotations.Nullable;
 
-/** Makes a new cluster folder from a backup, with every process's data, ready to be started. */
+/**
+ * Makes a new cluster folder from a backup and the archives that go on from it, with every process's data, ready to be started.
+ *
+ * <p>Invariants:
+ *
+ * <ul>
+ *   <li>Nothing is written before the whole backup has been read and found sound ({@link BackupCheck}).
+ *   <li>An archived entry is kept only if its checksum follows on from the backup's log ({@link ArchivedLogs}).
+ *   <li>The funds logs end in a new history, with the venue halted ({@link NewHistory}).
+ *   <li>The cluster file is written last, so a restore that is interrupted leaves nothing that can start.
+ * </ul>
+ */
 public final class Restore {
     private final Path backup;
     private final ClusterFolder saved;

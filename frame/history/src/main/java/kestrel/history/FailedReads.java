@@ -6,7 +6,7 @@ import java.util.function.LongConsumer;
 import kestrel.pipeline.Host;
 import kestrel.pipeline.stream.Source;
 
-/** Tells each store where workers could not read its entries, so that a damaged copy does not go on counting as whole. */
+/** Tells each store where workers could not read its entries, so that a damaged replica does not go on counting as whole. */
 final class FailedReads {
     private record Failure(String service, long position) {}
 

@@ -98,7 +98,7 @@ final class LedgerIndex {
     /**
      * Repairs one file, or adds one: that of the twin or of an earlier run if it fits the ledger, or else a new one.
      *
-     * @param isLost whether no copy has the entries at {@link #stuckAt}
+     * @param isLost whether no replica has the entries at {@link #stuckAt}
      */
     void work(LogFiles ledger, boolean isLost) {
         Long broken = damaged.pollFirst();

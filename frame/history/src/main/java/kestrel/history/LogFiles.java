@@ -85,7 +85,7 @@ final class LogFiles {
         }
     }
 
-    /** The first file of each stretch of so many bytes, in the log or its archive. Only those start alike on every copy. */
+    /** The first file of each stretch of so many bytes, in the log or its archive. Only those start alike on every replica. */
     NavigableSet<Long> stretches(long stretchBytes) {
         archived = archive.get();
         Map<Long, Long> firsts = new HashMap<>();

@@ -79,7 +79,7 @@ final class MarketIndex {
     /**
      * Writes at most one file.
      *
-     * @param isLost whether no copy has the entries at {@link #stuckAt}
+     * @param isLost whether no replica has the entries at {@link #stuckAt}
      */
     void work(LogFiles ledger, boolean isLost) {
         try {

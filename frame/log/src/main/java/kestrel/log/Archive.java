@@ -10,7 +10,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A log's entries, away from the service's disk. Several copies of the log may share one, and write at once: they write the same
+ * A log's entries, away from the service's disk. Several replicas of the log may share one, and write at once: they write the same
  * bytes at the same positions, and each skips what it finds there. Every call blocks, and throws {@code UncheckedIOException}
  * while the archive cannot be reached.
  */
@@ -131,7 +131,7 @@ public final class Archive {
             if (isDurable && reached.position() == end) {
                 return reached;
             }
-            // A file that another copy has begun meanwhile takes the place of ours, or hides its end.
+            // A file that another replica has begun meanwhile takes the place of ours, or hides its end.
             if (reached.position() <= missing.position() && now.starts().equals(stored.starts())) {
                 return null;
             }
@@ -142,7 +142,7 @@ public final class Archive {
 
     private boolean copy(Segments log, Segments stored, Cursor from, long end, Block scratch) {
         if (from.position() == end) {
-            // The copy that wrote it may have died before its sync, or just after that failed.
+            // The replica that wrote it may have died before its sync, or just after that failed.
             if (changesFiles()) {
                 ArchiveWriter.sync(stored, stored.starts().floor(end - 1));
             }
@@ -161,12 +161,12 @@ public final class Archive {
         return !(mayGrow && writer.wouldShorten()) && writer.keep();
     }
 
-    /** Starts to put entries from another copy where they cannot be read. */
+    /** Starts to put entries from another replica where they cannot be read. */
     public ArchiveWriter patch(Cursor first, long segmentBytes) {
         return writer(segments(), first, first.position() / segmentBytes * segmentBytes, ".patch");
     }
 
-    /** Files end where the log's segments do, so that all copies agree on the file that an entry belongs in. */
+    /** Files end where the log's segments do, so that all replicas agree on the file that an entry belongs in. */
     private ArchiveWriter writer(Segments stored, Cursor first, long segment, String suffix) {
         long position = first.position();
         Long file = stored.starts().floor(position);
@@ -175,7 +175,7 @@ public final class Archive {
             boolean leadsThere = (file >= segment || stored.fileEnd(position) > position)
                     && stored.read(position, position, 0, before)
                     && before.chainAt(position) == first.chain();
-            // A second file would hide what other copies add to this one.
+            // A second file would hide what other replicas add to this one.
             if (file == position || leadsThere) {
                 return ArchiveWriter.inPlace(stored, file, first);
             }
@@ -189,7 +189,7 @@ public final class Archive {
         if (kept == null) {
             return;
         }
-        // It is empty, for a full disk. It is not renamed, since other copies may be moving it too.
+        // It is empty, for a full disk. It is not renamed, since other replicas may be moving it too.
         folder.disk().create(dropMark(kept)).close();
         folder.sync();
         List.copyOf(stored.starts().headSet(start, false)).forEach(file -> stored.remove(file, null));

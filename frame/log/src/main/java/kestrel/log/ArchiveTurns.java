@@ -7,11 +7,11 @@ import kestrel.protocol.Encoder;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Lets the copies of a busy log that share an {@link Archive} write each stretch once, and read it back once. A copy that has read a
+ * Lets the replicas of a busy log that share an {@link Archive} write each stretch once, and read it back once. A replica that has read a
  * stretch back says so in a small file, and the others take its word. Otherwise three members would move six times the log's bytes.
  * See journal/fix-at-the-peak.md.
  *
- * <p>The file is only a hint. It is not synced, and a copy that finds it missing, torn or about other entries does the work itself.
+ * <p>The file is only a hint. It is not synced, and a replica that finds it missing, torn or about other entries does the work itself.
  * Every call blocks, and only one thread may make them.
  */
 public final class ArchiveTurns {
@@ -20,7 +20,7 @@ public final class ArchiveTurns {
     /** Where the stretch starts, the cursor at its end, and a checksum of those. */
     private static final int BYTES = 2 * Long.BYTES + 2 * Integer.BYTES;
 
-    /** A copy of an earlier release never says what it has read back, and one that keeps writing must not be waited for for ever. */
+    /** A replica of an earlier release never says what it has read back, and one that keeps writing must not be waited for for ever. */
     private static final int MOST_WAITS = 4;
 
     private static final int PROBE_BYTES = 4096;
@@ -37,7 +37,7 @@ public final class ArchiveTurns {
         folder = archive.folder();
     }
 
-    /** For entries that this copy has read back from storage after a sync, or has {@linkplain #skipReadBack skipped}. */
+    /** For entries that this replica has read back from storage after a sync, or has {@linkplain #skipReadBack skipped}. */
     public void noteReadBack(long start, Cursor end) {
         Encoder out = new Encoder(BYTES).i64(start).i64(end.position()).i32(end.chain());
         out.i32(Bytes.crc32c(out.array(), 0, out.size()));
@@ -49,10 +49,10 @@ public final class ArchiveTurns {
         }
     }
 
-    /** Passes over what another copy has read back of the log's entries from this cursor on, up to an end in the same segment. */
+    /** Passes over what another replica has read back of the log's entries from this cursor on, up to an end in the same segment. */
     public Cursor skipReadBack(Segments log, Cursor from, long end, Block scratch) {
         Stretch known = read();
-        // The entry after the stretch is chained to its end, so the two copies have the same bytes up to there.
+        // The entry after the stretch is chained to its end, so the two replicas have the same bytes up to there.
         if (known == null
                 || known.start > from.position()
                 || known.end.position() <= from.position()
@@ -72,7 +72,7 @@ public final class ArchiveTurns {
         return reached;
     }
 
-    /** Whether another copy seems to be at work beyond this place, so that this one should ask again shortly. */
+    /** Whether another replica seems to be at work beyond this place, so that this one should ask again shortly. */
     public boolean shouldWait(Cursor at) {
         long storedEnd = archive.segments().fileEnd(Long.MAX_VALUE);
         boolean waitsNow = storedEnd > at.position() && storedEnd != seenEnd && waits < MOST_WAITS;

@@ -20,7 +20,7 @@ public final class ArchiveWriter {
     private final Cursor first;
     private final int syncBytes;
     /**
-     * Where the file ends that a new one replaces. Replacing cannot be made conditional, so copies that do it at once must all
+     * Where the file ends that a new one replaces. Replacing cannot be made conditional, so replicas that do it at once must all
      * write the same bytes, or the last could undo a longer file that another has trimmed its log by.
      */
     private final long limit;
@@ -101,7 +101,7 @@ public final class ArchiveWriter {
     }
 
     /**
-     * Makes it durable. Returns false, and drops a new file, if another copy has meanwhile stored one that starts there. That one
+     * Makes it durable. Returns false, and drops a new file, if another replica has meanwhile stored one that starts there. That one
      * may be longer, and the other may already have trimmed its log by it.
      */
     public boolean keep() {

@@ -5,7 +5,7 @@ import java.util.Objects;
 import kestrel.platform.DiskFile;
 import org.jspecify.annotations.Nullable;
 
-/** Writes a segment's damaged header again without another copy's help. Only the log's workers call this. */
+/** Writes a segment's damaged header again without another replica's help. Only the log's workers call this. */
 final class HeaderRepair {
     private final Segments segments;
     private final int blockBytes;

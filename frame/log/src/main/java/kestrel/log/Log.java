@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * has a worker write and sync them.
  *
  * <p>Below the snapshot that it was opened at, a log may have damage or a hole. Readers notice, and {@link #repair}
- * fills it from another copy. A {@link Mark} says how far it has been trimmed, so that a lost first file is a hole too.
+ * fills it from another replica. A {@link Mark} says how far it has been trimmed, so that a lost first file is a hole too.
  */
 public final class Log {
     public static final int MAX_ENTRY_BYTES = 1 << 30;
@@ -354,7 +354,7 @@ public final class Log {
                 done);
     }
 
-    /** Writes entries from another copy over damaged or missing ones below {@code limit}. */
+    /** Writes entries from another replica over damaged or missing ones below {@code limit}. */
     public void repair(Block block, long limit, Runnable done) {
         long below = Math.min(limit, durable);
         long from = block.start();
@@ -367,7 +367,7 @@ public final class Log {
     }
 
     /**
-     * For damage at a segment's start that no other copy can supply. It changes nothing unless the header is bad and the
+     * For damage at a segment's start that no other replica can supply. It changes nothing unless the header is bad and the
      * first entry is not. {@code known} is the cursor there, if the entries before it have been verified.
      */
     public void repairHeader(long segment, @Nullable Cursor known, Runnable done) {

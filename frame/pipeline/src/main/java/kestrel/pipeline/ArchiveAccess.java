@@ -69,7 +69,7 @@ record ArchiveAccess(
                 found -> done.accept(found.orElse(false)));
     }
 
-    /** What this copy has beyond a cursor, if its archive is there and surely lacks the entries at that; otherwise null. */
+    /** What this replica has beyond a cursor, if its archive is there and surely lacks the entries at that; otherwise null. */
     void lookPast(Cursor cursor, Log log, Consumer<@Nullable Lack> done) {
         Function<Remains, @Nullable OwedGap> owed = scrubber.owedGapAt(cursor, log);
         host.<Lack>tryArchive(

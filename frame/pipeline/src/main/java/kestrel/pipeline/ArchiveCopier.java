@@ -30,13 +30,13 @@ final class ArchiveCopier {
     /** A sealed segment is copied and synced in pieces of this size, and a log's sync can wait behind one. */
     static final int PIECE_BYTES = 64 * 1024;
 
-    /** A shorter stretch costs so little that each copy of the log does all the work itself. See {@link ArchiveTurns}. */
+    /** A shorter stretch costs so little that each replica of the log does all the work itself. See {@link ArchiveTurns}. */
     private static final long LEAST_SHARED_BYTES = 1 << 20;
 
     private static final long TURN_NANOS = 200_000_000;
 
     sealed interface Result {
-        /** Another copy of the log is writing the stretch. */
+        /** Another replica of the log is writing the stretch. */
         record Postponed() implements Result {}
 
         record Stored(long from, Cursor reached) implements Result {}
@@ -221,7 +221,7 @@ final class ArchiveCopier {
         archivedFrom = known == null ? segment : archivedFrom;
         long readBackFrom = archivedFrom;
         boolean isLong = archive.changesFiles() && end - position >= LEAST_SHARED_BYTES;
-        // After a start, a doubt or a failure, a copy takes nobody's word.
+        // After a start, a doubt or a failure, a replica takes nobody's word.
         boolean shares = mayShare && isLong && known != null && failure == null;
         boolean isReliedOn = isSealed || policy.hasBackup();
         return () -> {

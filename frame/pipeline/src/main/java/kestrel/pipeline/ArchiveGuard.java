@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 final class ArchiveGuard {
     private final Archive archive;
     private final ArchiveVisits visits;
-    /** Exists once this copy has used an archive, and says how far it has itself stored one. Null where files expire, and may all go. */
+    /** Exists once this replica has used an archive, and says how far it has itself stored one. Null where files expire, and may all go. */
     private final @Nullable Mark mark;
 
     private final boolean isLedger;

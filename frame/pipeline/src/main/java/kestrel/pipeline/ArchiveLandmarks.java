@@ -52,7 +52,7 @@ final class ArchiveLandmarks {
         known = read().landmarks();
     }
 
-    /** For a copy that keeps no record, or is being deleted. */
+    /** For a replica that keeps no record, or is being deleted. */
     synchronized void forget() {
         isForgotten = true;
         since.clear();
@@ -95,7 +95,7 @@ final class ArchiveLandmarks {
         }
     }
 
-    /** Returns whether the copy now answers for more. */
+    /** Returns whether the replica now answers for more. */
     boolean adopt(ArchivePolicy policy, Inventory more) {
         if (!policy.expires()) {
             return false;
@@ -111,7 +111,7 @@ final class ArchiveLandmarks {
         return hasGrown;
     }
 
-    /** For an archive that has no hole from a file on. The copy then answers for what it was given, as for what it recorded. */
+    /** For an archive that has no hole from a file on. The replica then answers for what it was given, as for what it recorded. */
     void onWholeFrom(ArchivePolicy policy, Cursor first) {
         Landmark landmark = policy.expires() ? Landmark.at(archive.segments(), first.position()) : null;
         if (landmark != null && landmark.micros() + 1 < sinceMicros) {

@@ -12,16 +12,16 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * What an archive keeps, as of one moment. The ledger is kept for good. The funds log is kept from the latest backups on, for a
- * restore, and for some days as the record of requests. Every copy comes to the same answer, so none takes what another has
+ * restore, and for some days as the record of requests. Every replica comes to the same answer, so none takes what another has
  * dropped for lost.
  *
  * @param expiredMicros the record before this time may go
- * @param sinceMicros from when this copy has recorded the log, or has been given all of it. What it has from before may have holes, as after an upgrade
+ * @param sinceMicros from when this replica has recorded the log, or has been given all of it. What it has from before may have holes, as after an upgrade
  */
 record ArchivePolicy(boolean forGood, Tuning tuning, ArchiveScope scope, long expiredMicros, long sinceMicros) {
     private static final long NOTHING = Long.MAX_VALUE;
 
-    /** The policy that keeps only what this copy answers for. */
+    /** The policy that keeps only what this replica answers for. */
     ArchivePolicy owed() {
         return new ArchivePolicy(forGood, tuning, scope, Math.max(expiredMicros, sinceMicros), sinceMicros);
     }

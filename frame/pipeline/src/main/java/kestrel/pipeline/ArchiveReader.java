@@ -22,11 +22,11 @@ final class ArchiveReader {
      *
      * @param end where the next file starts
      * @param fileEnd where the damaged file ends. A patch hides the rest of that file, so it must cover it
-     * @param isOwed false if it is from before this copy began to keep a record, or was dropped on purpose
+     * @param isOwed false if it is from before this replica began to keep a record, or was dropped on purpose
      */
     record Gap(Cursor first, long end, long fileEnd, boolean isOwed) {}
 
-    /** @param isFinal whether no earlier entries are wanted, should another copy have them */
+    /** @param isFinal whether no earlier entries are wanted, should another replica have them */
     record Start(Cursor cursor, boolean isFinal) {}
 
     private final Archive archive;
@@ -34,14 +34,14 @@ final class ArchiveReader {
     /** The files as last listed. */
     private @Nullable Segments files;
 
-    /** The copy's own log, as of the last {@link #start}. */
+    /** The replica's own log, as of the last {@link #start}. */
     private @Nullable Segments ownLog;
 
     ArchiveReader(Archive archive) {
         this.archive = archive;
     }
 
-    /** Where this copy's archive starts, or will once its log has been sent there. */
+    /** Where this replica's archive starts, or will once its log has been sent there. */
     Start start(ArchivePolicy policy, Cursor origin, Segments log) {
         if (policy.forGood()) {
             return new Start(origin, true);

@@ -24,14 +24,14 @@ import kestrel.protocol.Decoder;
 import kestrel.protocol.Encoder;
 import org.jspecify.annotations.Nullable;
 
-/** Fills one gap of an archive at a time from the other copies, or learns that none of them has its entries. */
+/** Fills one gap of an archive at a time from the other replicas, or learns that none of them has its entries. */
 final class ArchiveRepairer {
     sealed interface Outcome {
         record Repaired() implements Outcome {}
 
         record Failed() implements Outcome {}
 
-        /** No copy has anything more of the gap than this one, and one of them has what follows {@code next}. The inventories are of those that answer for it. */
+        /** No replica has anything more of the gap than this one, and one of them has what follows {@code next}. The inventories are of those that answer for it. */
         record Lost(Cursor next, Set<String> witnesses, List<Inventory> inventories) implements Outcome {}
     }
 
@@ -55,7 +55,7 @@ final class ArchiveRepairer {
     }
 
     /**
-     * Finds the earliest place from which this copy or another has the log, or should. That is final once one other has said so, and none
+     * Finds the earliest place from which this replica or another has the log, or should. That is final once one other has said so, and none
      * that can be reached has yet to. A retired twin may never be able to say, so {@link RetiredRecords} asks it later.
      */
     void findStart(Cursor origin, Cursor own, Consumer<Start> done) {
@@ -80,7 +80,7 @@ final class ArchiveRepairer {
         }
     }
 
-    /** Finds where one copy's record starts, or gives null if it does not say. */
+    /** Finds where one replica's record starts, or gives null if it does not say. */
     void askStart(String peer, Cursor origin, Consumer<@Nullable Cursor> done) {
         ask(
                 peer,

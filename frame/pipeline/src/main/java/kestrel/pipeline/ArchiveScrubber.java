@@ -24,8 +24,8 @@ import kestrel.platform.Agent;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Reads an archive from its start in the background, and takes what is missing or damaged from the other copies. Without a
- * shared folder, this is how a new copy comes to hold the log from before its time. It passes over what no copy has, and
+ * Reads an archive from its start in the background, and takes what is missing or damaged from the other replicas. Without a
+ * shared folder, this is how a new replica comes to hold the log from before its time. It passes over what no replica has, and
  * keeps asking for that.
  */
 final class ArchiveScrubber {
@@ -51,7 +51,7 @@ final class ArchiveScrubber {
     private final Runnable onGap;
     private final ArchiveRepairer repairer;
     private final long intervalNanos;
-    /** The gaps that no copy can fill, by their first positions. */
+    /** The gaps that no replica can fill, by their first positions. */
     private final TreeMap<Long, Loss> losses = new TreeMap<>();
     /** Where reads have failed. These go ahead of the pass, which may take days to get there. */
     private final TreeSet<Long> failedReads = new TreeSet<>();
@@ -60,13 +60,13 @@ final class ArchiveScrubber {
     private @Nullable Cursor cursor;
     /** Where the last pass began. */
     private Cursor firstCursor = Cursor.START;
-    /** No copy has anything before this that is wanted. */
+    /** No replica has anything before this that is wanted. */
     private long start = Long.MAX_VALUE;
-    /** What lies before this, this copy has never had. */
+    /** What lies before this, this replica has never had. */
     private long ownStart;
 
     private boolean startsAtOrigin = true;
-    /** Whether entries before the start would be wanted, should a copy turn up that has them. */
+    /** Whether entries before the start would be wanted, should a replica turn up that has them. */
     private boolean wantsEarlier;
 
     private boolean hasPassed;
@@ -123,7 +123,7 @@ final class ArchiveScrubber {
         return policy != null && !startsAtOrigin && start > policy.requiredFrom();
     }
 
-    /** Whether the archive has a gap that another copy may fill, or could not be reached when it was last tried. */
+    /** Whether the archive has a gap that another replica may fill, or could not be reached when it was last tried. */
     boolean isLacking() {
         return isFilling() || unreachable || !losses.values().stream().allMatch(this::isConfirmed);
     }
@@ -132,7 +132,7 @@ final class ArchiveScrubber {
         return loss.lost().witnesses().containsAll(store.peers());
     }
 
-    /** Whether it is taking entries from the other copies, or trying to. */
+    /** Whether it is taking entries from the other replicas, or trying to. */
     boolean isFilling() {
         return repairing || earlierOffer() != null;
     }
@@ -154,7 +154,7 @@ final class ArchiveScrubber {
         }
     }
 
-    /** How far the archive has been read back from its start, with no gap found since but those that no copy can fill. */
+    /** How far the archive has been read back from its start, with no gap found since but those that no replica can fill. */
     long verified() {
         return verified;
     }
@@ -275,7 +275,7 @@ final class ArchiveScrubber {
         }
     }
 
-    /** An archive that need not start at the log's origin starts where the earliest copy's does. */
+    /** An archive that need not start at the log's origin starts where the earliest replica's does. */
     private void begin(long nowNanos, ArchivePolicy policy, Log log, long end) {
         Cursor origin = store.origin();
         if (origin == null || !(policy.forGood() || store.hasVerifiedLog())) {
@@ -336,7 +336,7 @@ final class ArchiveScrubber {
         }
         Cursor from = at;
         cursor = from;
-        // What this copy adds meanwhile it reads back itself, so a pass need not chase a growing log.
+        // What this replica adds meanwhile it reads back itself, so a pass need not chase a growing log.
         if (from.position() >= (verified < end ? end : Math.min(end, passEnd))) {
             if (passStartedAt >= 0 && policy.expires()) {
                 rememberFiles(policy);
@@ -375,7 +375,7 @@ final class ArchiveScrubber {
         });
     }
 
-    /** What a witness answers for, this copy does too, or the loss would be forgotten once the witness has moved. */
+    /** What a witness answers for, this replica does too, or the loss would be forgotten once the witness has moved. */
     private void repair(ArchivePolicy policy, Gap gap, Set<String> witnesses, Consumer<Outcome> done) {
         repairer.repair(gap, witnesses, outcome -> {
             if (outcome instanceof Outcome.Lost lost && !lost.inventories().isEmpty()) {
@@ -391,7 +391,7 @@ final class ArchiveScrubber {
         });
     }
 
-    /** The blocking work of finding what this copy answers for, of what it lacks between a cursor and its remains. */
+    /** The blocking work of finding what this replica answers for, of what it lacks between a cursor and its remains. */
     Function<Remains, @Nullable OwedGap> owedGapAt(Cursor lacking, Log log) {
         ArchivePolicy policy = policies.get();
         Cursor origin = store.origin();
@@ -435,7 +435,7 @@ final class ArchiveScrubber {
         passStartedAt = -1;
     }
 
-    /** A file may have been put back, here or with another copy, and a new copy has yet to be asked. */
+    /** A file may have been put back, here or with another replica, and a new replica has yet to be asked. */
     private void retryLoss(ArchivePolicy policy, long end) {
         Loss loss = Stream.concat(losses.tailMap(lastRetried, false).values().stream(), losses.values().stream())
                 .filter(known -> known.isOwed() || !isConfirmed(known))

@@ -99,7 +99,7 @@ public final class DerivedService implements Source, StoreOwner<DerivedMachine> 
         return retired;
     }
 
-    /** Takes a retired twin as one more copy to repair from. Returns true if this twin has no need of it. */
+    /** Takes a retired twin as one more replica to repair from. Returns true if this twin has no need of it. */
     public boolean onOffer(String process) {
         // It may have what all the others lack.
         retiredPeers.add(process);
@@ -496,7 +496,7 @@ public final class DerivedService implements Source, StoreOwner<DerivedMachine> 
             }
         }
 
-        /** Another copy's snapshot would prove nothing of the log, which would be kept beside it. */
+        /** Another replica's snapshot would prove nothing of the log, which would be kept beside it. */
         private void tendDoubt() {
             if (inputs.stream().anyMatch(Upstream::isDiverged)) {
                 throw new ConfigurationException(

@@ -235,7 +235,7 @@ public final class Host {
         return DiskUse.isPastItsShare(diskBytes, nextSnapshotBytes, tuning());
     }
 
-    /** Whether a gateway takes this copy's entries as they are written. */
+    /** Whether a gateway takes this replica's entries as they are written. */
     public boolean isAwaited(Source source) {
         return streamServer.isAwaited(source);
     }

@@ -29,7 +29,7 @@ public record Inventory(long sinceMicros, List<Landmark> landmarks) {
         return out.varint(sinceMicros).list(landmarks, Landmark::write);
     }
 
-    /** For a copy that has yet to start. It blocks. */
+    /** For a replica that has yet to start. It blocks. */
     public void saveIn(Folder marks) {
         ArchiveLandmarks.save(marks, this);
     }

@@ -12,7 +12,7 @@ import kestrel.protocol.Encoder;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Gets the entries that a log cannot read: from another copy, from this one's tail copy or archive, or from upstream. It
+ * Gets the entries that a log cannot read: from another replica, from this one's tail copy or archive, or from upstream. It
  * gives them up only once nobody needs them.
  */
 final class LogRepairer {
@@ -47,7 +47,7 @@ final class LogRepairer {
         this.done = done;
     }
 
-    /** Where another copy said its log starts, when asked for damaged entries before that; otherwise zero. */
+    /** Where another replica said its log starts, when asked for damaged entries before that; otherwise zero. */
     long peerStart() {
         return peerStart;
     }
@@ -113,7 +113,7 @@ final class LogRepairer {
         }
     }
 
-    /** The other copy trimmed by every consumer's pin. But what it archived, this copy may have to archive too. */
+    /** The other replica trimmed by every consumer's pin. But what it archived, this replica may have to archive too. */
     private void onTrimmed(Cursor theirStart) {
         peerStart = theirStart.position();
         if (peerStart > store.newestSnapshotEnd() || !log.sealBefore(peerStart)) {
@@ -144,7 +144,7 @@ final class LogRepairer {
         long at = position;
         Consumer<Boolean> use = found -> repairOr(found, this::doWithoutCopies);
         host.snapshotWorker.submit(() -> store.tail.read(at, block), found -> {
-            // A new copy's log is one hole from zero on, which is not to be filled with the whole archive.
+            // A new replica's log is one hole from zero on, which is not to be filled with the whole archive.
             boolean isNew = at == 0 && log.missingBytes() > 2L * log.options().segmentBytes();
             if (found || store.archiver == null || isNew) {
                 use.accept(found);
@@ -199,7 +199,7 @@ final class LogRepairer {
         }
     }
 
-    /** With no chain to compare, another copy has been asked to prove its block. */
+    /** With no chain to compare, another replica has been asked to prove its block. */
     private boolean follows() {
         return known == null || block.chainAt(position) == known.chain();
     }

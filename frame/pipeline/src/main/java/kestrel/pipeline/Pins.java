@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * still need after a restart. A log is not trimmed past any of its pins.
  */
 final class Pins {
-    /** @param from the link that brought it, or null if another copy passed it on */
+    /** @param from the link that brought it, or null if another replica passed it on */
     private record Pin(long position, @Nullable Link from) {}
 
     private final Mesh mesh;
@@ -33,7 +33,7 @@ final class Pins {
         return pin == null ? 0 : pin.position();
     }
 
-    /** Takes the pins that have reached another copy, since a consumer may be cut off from this one alone. */
+    /** Takes the pins that have reached another replica, since a consumer may be cut off from this one alone. */
     void askOf(String peer, String service) {
         mesh.link(peer).call(MessageType.ASK_PINS, new Encoder().text(service), answer -> {
             while (answer != null && answer.hasRemaining()) {

@@ -51,7 +51,7 @@ public final class Rebuilds {
         return answer.hasRemaining() && answer.u8() == ReplicaFileServer.TRIMMED ? Cursor.read(answer) : null;
     }
 
-    /** For a tool: where the log goes on, if an answer to {@link MessageType#READ_ARCHIVED} says that the copy lacks the entries. */
+    /** For a tool: where the log goes on, if an answer to {@link MessageType#READ_ARCHIVED} says that the replica lacks the entries. */
     public static @Nullable Cursor lackingUpTo(Decoder answer) {
         return answer.hasRemaining() && answer.u8() == ReplicaFileServer.LACKING
                 ? Remains.read(answer).next()

@@ -7,7 +7,7 @@ import kestrel.pipeline.stream.Merge;
 import kestrel.state.DerivedMachine;
 
 /**
- * Makes entries again that no copy can read, by replaying upstream from an earlier snapshot. It has a machine of its own, so
+ * Makes entries again that no replica can read, by replaying upstream from an earlier snapshot. It has a machine of its own, so
  * the service runs on meanwhile, and nothing is lost if upstream turns out to be trimmed.
  */
 public final class Regeneration {

@@ -20,7 +20,7 @@ import kestrel.protocol.Decoder;
 import kestrel.protocol.Encoder;
 import org.jspecify.annotations.Nullable;
 
-/** Gives other copies, and tools, pieces of this process's logs and snapshots. An empty answer means "not here". */
+/** Gives other replicas, and tools, pieces of this process's logs and snapshots. An empty answer means "not here". */
 final class ReplicaFileServer {
     static final int BLOCK = 1;
     static final int TRIMMED = 2;

@@ -32,7 +32,7 @@ final class Retention {
         this.graceNanos = graceNanos;
     }
 
-    /** {@code recoverable} is how far the copy itself could do without its log. */
+    /** {@code recoverable} is how far the replica itself could do without its log. */
     void tick(long nowNanos, Log log, long recoverable) {
         moveGrace(nowNanos, log.end());
         long pinned = pinned();

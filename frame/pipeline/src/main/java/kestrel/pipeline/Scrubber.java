@@ -68,7 +68,7 @@ final class Scrubber {
         repairer.rest();
     }
 
-    /** Where another copy said its log starts, when asked for damaged entries before that; otherwise zero. */
+    /** Where another replica said its log starts, when asked for damaged entries before that; otherwise zero. */
     long peerStart() {
         return repairer.peerStart();
     }

@@ -9,7 +9,7 @@ import kestrel.log.SnapshotHeader;
 import kestrel.pipeline.mesh.Link;
 import org.jspecify.annotations.Nullable;
 
-/** Asks other copies in turn for a snapshot. After one has come, it asks for no other until its {@link Store} has started from that. */
+/** Asks other replicas in turn for a snapshot. After one has come, it asks for no other until its {@link Store} has started from that. */
 final class SnapshotFetcher {
     private static final long RETRY_NANOS = 200_000_000;
 

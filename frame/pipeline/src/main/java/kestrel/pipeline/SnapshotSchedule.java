@@ -5,7 +5,7 @@ import kestrel.pipeline.spec.Tuning;
 
 /**
  * Decides when one service snapshots: by the replay that a restart would owe, which bounds recovery; by the upstream
- * log that it pins; and by time. Each round's thresholds are drawn anew, so that copies do not all snapshot together.
+ * log that it pins; and by time. Each round's thresholds are drawn anew, so that replicas do not all snapshot together.
  */
 final class SnapshotSchedule {
     private static final long SHORT_OF_DISK_NANOS = 500_000_000;

@@ -30,7 +30,7 @@ final class StartInquiry {
         this.log = log;
     }
 
-    /** Its first file's start, if every consumer is past that. Failing that, the earliest of any copy, once all have said. */
+    /** Its first file's start, if every consumer is past that. Failing that, the earliest of any replica, once all have said. */
     OptionalLong step(long nowNanos) {
         if (nowNanos < askAt) {
             return OptionalLong.empty();

@@ -143,13 +143,13 @@ public final class Store<M extends StateMachine> {
         return log;
     }
 
-    /** Whether the log is trimmed and no snapshot is left, so that only another copy can help. */
+    /** Whether the log is trimmed and no snapshot is left, so that only another replica can help. */
     public boolean needsSnapshot() {
         return needsSnapshot;
     }
 
     /**
-     * What this copy lets its upstream trim: what its fallback snapshot covers, once its own log is known to be whole.
+     * What this replica lets its upstream trim: what its fallback snapshot covers, once its own log is known to be whole.
      * The archive holds nothing that upstream could still give.
      */
     public SnapshotHeader covered() {
@@ -186,7 +186,7 @@ public final class Store<M extends StateMachine> {
     }
 
     /**
-     * Starts afresh from another copy's newest snapshot, if the test accepts it until it has all come. Call it until it has.
+     * Starts afresh from another replica's newest snapshot, if the test accepts it until it has all come. Call it until it has.
      * A log of choices that goes on from the snapshot is kept.
      */
     public void replaceWith(Predicate<SnapshotHeader> useful) {
@@ -240,7 +240,7 @@ public final class Store<M extends StateMachine> {
         return opened.equals(log);
     }
 
-    /** Where the log starts, or will once it gives up on damaged entries that another copy has trimmed. */
+    /** Where the log starts, or will once it gives up on damaged entries that another replica has trimmed. */
     public long repairableFrom() {
         return log == null || scrubber == null ? 0 : Math.max(log.start(), scrubber.peerStart());
     }
@@ -256,8 +256,8 @@ public final class Store<M extends StateMachine> {
     }
 
     /**
-     * Whether a copy whose log begins there should wait for a later snapshot than this one has, since an earlier one would cost
-     * it that log. It should not if this copy holds the position without knowing it to be final, which may take that copy's vote.
+     * Whether a replica whose log begins there should wait for a later snapshot than this one has, since an earlier one would cost
+     * it that log. It should not if this replica holds the position without knowing it to be final, which may take that replica's vote.
      */
     boolean awaitsSnapshotFrom(long position) {
         if (newestSnapshotEnd() >= position) {
@@ -390,7 +390,7 @@ public final class Store<M extends StateMachine> {
     }
 
     /**
-     * Whether no other copy has what this one's archive lacks: all before its start, and the entries at these positions. If not, a search
+     * Whether no other replica has what this one's archive lacks: all before its start, and the entries at these positions. If not, a search
      * must not pass over them. What the log itself lacks is never confirmed, since it will be copied or made again.
      */
     public boolean confirmsLack(List<Long> holes) {
@@ -518,7 +518,7 @@ public final class Store<M extends StateMachine> {
         }
     }
 
-    /** Whether this copy could do without the others. */
+    /** Whether this replica could do without the others. */
     public boolean isVerified() {
         return integrity().isVerified();
     }

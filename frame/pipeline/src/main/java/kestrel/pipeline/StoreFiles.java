@@ -52,7 +52,7 @@ final class StoreFiles<M extends StateMachine> {
         return new Segments(logFolder).starts().isEmpty() && !Snapshots.anyIn(snapshotFolder);
     }
 
-    /** Where another copy's snapshot waits to be {@link #install}ed. */
+    /** Where another replica's snapshot waits to be {@link #install}ed. */
     String fetchedPath() {
         return snapshotFolder.file(FETCHING);
     }
@@ -141,7 +141,7 @@ final class StoreFiles<M extends StateMachine> {
         return Log.open(end, startMark, host.writeWorker, host.upkeepWorker);
     }
 
-    /** A derived log stays when another copy's snapshot is taken, since it may have entries that the other lacks. */
+    /** A derived log stays when another replica's snapshot is taken, since it may have entries that the other lacks. */
     private @Nullable Folder replacedLog() {
         return owner.holdsChoices() ? logFolder : null;
     }

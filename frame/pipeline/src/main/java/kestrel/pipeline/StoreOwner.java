@@ -44,12 +44,12 @@ public interface StoreOwner<M extends StateMachine> {
     /** A snapshot was found or fetched with none of its log. A new log, which looks whole, is begun once this returns. */
     default void onLogLost() {}
 
-    /** Whether another copy's snapshot can be of this service's log, whatever it is wanted for. */
+    /** Whether another replica's snapshot can be of this service's log, whatever it is wanted for. */
     default boolean mayTake(SnapshotHeader offered) {
         return true;
     }
 
-    /** Whether its log reaches as far as any copy's final entries, as an elected leader's does. */
+    /** Whether its log reaches as far as any replica's final entries, as an elected leader's does. */
     default boolean holdsAllFinalEntries() {
         return false;
     }

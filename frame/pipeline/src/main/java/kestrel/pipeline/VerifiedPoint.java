@@ -7,7 +7,7 @@ import kestrel.log.Mark;
 import kestrel.log.Segments;
 
 /**
- * How far this copy has read its archive back, kept through restarts. The first pass after a start, which others wait for, begins
+ * How far this replica has read its archive back, kept through restarts. The first pass after a start, which others wait for, begins
  * near there, so it takes no longer as the venue ages. Only the archive's worker calls this.
  */
 record VerifiedPoint(Mark mark, long segmentBytes) {

@@ -43,7 +43,7 @@ public final class Audit {
     private final ExecutorService threads;
     private final Findings findings;
     private final List<CompletableFuture<? extends Optional<?>>> started = new ArrayList<>();
-    /** The names of copies. Like the ledger's check, they outlast an attempt. */
+    /** The names of replicas. Like the ledger's check, they outlast an attempt. */
     private final Set<String> verified = ConcurrentHashMap.newKeySet();
 
     private Cut cut;
@@ -93,7 +93,7 @@ public final class Audit {
                     return audit.report();
                 } catch (Overtaken | CommandException e) {
                     audit.compareSnapshots();
-                    // A new try would find the same again, or miss a damaged snapshot that its copy has dropped.
+                    // A new try would find the same again, or miss a damaged snapshot that its replica has dropped.
                     if (audit.findings.hasViolation()) {
                         audit.findings.skip("the rest, since " + e.getMessage());
                         return audit.report();
@@ -136,7 +136,7 @@ public final class Audit {
      * trimmed.
      */
     private void readHistory() {
-        // Before any snapshot is fetched, since a copy that finds one damaged then drops it without a word.
+        // Before any snapshot is fetched, since a replica that finds one damaged then drops it without a word.
         verifyCopies();
         for (long before = Long.MAX_VALUE; ; ) {
             long bytes = readLedger();
@@ -238,7 +238,7 @@ public final class Audit {
         return copy;
     }
 
-    /** Damage to its files ends the wait, since a copy that has dropped a damaged snapshot would not tell of it again. */
+    /** Damage to its files ends the wait, since a replica that has dropped a damaged snapshot would not tell of it again. */
     private Damage damageOf(ClusterSurvey.Copy copy) {
         ProgressTimeout patience = new ProgressTimeout(ProgressTimeout.RECOVERY);
         Damage damage;

@@ -13,7 +13,7 @@ import java.util.stream.Stream;
  * @param reviewed more of those, for which an operator has answered
  * @param copies of services, whose files were verified
  * @param snapshots that were replayed from, or compared with a replay
- * @param replayedBytes of log that were applied or regenerated, and compared between the copies
+ * @param replayedBytes of log that were applied or regenerated, and compared between the replicas
  */
 public record AuditReport(
         long violationCount,

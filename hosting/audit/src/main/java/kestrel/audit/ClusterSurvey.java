@@ -22,7 +22,7 @@ import kestrel.protocol.Sites;
  */
 public record ClusterSurvey(Wiring wiring, Map<String, ProcessStatus> processes) {
 
-    /** One process's copy of one service. */
+    /** One process's replica of one service. */
     public record Copy(String process, ServiceStatus status) {
         String name() {
             return status.service() + " on " + process;
@@ -60,7 +60,7 @@ public record ClusterSurvey(Wiring wiring, Map<String, ProcessStatus> processes)
                 .toList();
     }
 
-    /** A sentence for each process that does not answer, or lacks a copy that it should hold. */
+    /** A sentence for each process that does not answer, or lacks a replica that it should hold. */
     List<String> missingCopies() {
         List<String> missing = new ArrayList<>();
         holders().forEach((service, holders) -> {
@@ -129,7 +129,7 @@ public record ClusterSurvey(Wiring wiring, Map<String, ProcessStatus> processes)
                 .orElse(0);
     }
 
-    /** Why some service, or some copy that answers, has not yet reached a stamp with its log whole. */
+    /** Why some service, or some replica that answers, has not yet reached a stamp with its log whole. */
     Optional<String> laggard(long stamp) {
         for (Map.Entry<String, List<String>> service : holders().entrySet()) {
             List<Copy> copies = copies(service.getKey());
@@ -148,7 +148,7 @@ public record ClusterSurvey(Wiring wiring, Map<String, ProcessStatus> processes)
         return Optional.empty();
     }
 
-    /** Changes while any copy moves towards a stamp. */
+    /** Changes while any replica moves towards a stamp. */
     List<Long> progressTowards(long stamp) {
         return allCopies().stream()
                 .flatMap(copy -> Stream.of(

@@ -29,7 +29,7 @@ record Cut(Evidence evidence, ClusterSurvey survey, long stamp) {
         return cut;
     }
 
-    /** Waits until every copy that answers has passed what is committed now, and then cuts afresh. */
+    /** Waits until every replica that answers has passed what is committed now, and then cuts afresh. */
     static Cut settled(Evidence evidence) {
         long target = now(evidence).survey.committedStamp();
         Progress progress = new Progress("waiting for settlement", 0);
@@ -39,8 +39,8 @@ record Cut(Evidence evidence, ClusterSurvey survey, long stamp) {
             Cut cut = now(evidence);
             Optional<String> laggard = cut.survey.laggard(target);
             if (laggard.isEmpty()) {
-                // A link that has only just been dialled, or has dropped for a moment, is no missing copy.
-                // The wait starts when a copy is first missed, however long that survey took.
+                // A link that has only just been dialled, or has dropped for a moment, is no missing replica.
+                // The wait starts when a replica is first missed, however long that survey took.
                 if (cut.survey.missingCopies().isEmpty() || !forLinks.waitMore("missed")) {
                     return cut;
                 }
@@ -66,7 +66,7 @@ record Cut(Evidence evidence, ClusterSurvey survey, long stamp) {
         return copies;
     }
 
-    /** A service's log from a cursor up to the cut, from any copy. */
+    /** A service's log from a cursor up to the cut, from any replica. */
     Entries read(String service, Cursor from) {
         return evidence.read(copies(service), StreamSpec.WHOLE, from, stamp);
     }

@@ -20,15 +20,15 @@ interface Evidence {
     /** The first survey in which every funds partition has committed all that any client had been told before the call. */
     ClusterSurvey currentSurvey();
 
-    /** Has a copy check its own files and its archive. */
+    /** Has a replica check its own files and its archive. */
     Damage verify(ClusterSurvey.Copy copy);
 
-    /** Takes a snapshot from its copy now. The supplier loads it, once, even if the copy has dropped it by then. */
+    /** Takes a snapshot from its replica now. The supplier loads it, once, even if the replica has dropped it by then. */
     <M extends StateMachine> Supplier<Restored<M>> fetch(
             ClusterSurvey.Copy copy, long snapshot, Function<Memory, M> factory);
 
     /**
-     * Reads from whichever of the copies has the entries.
+     * Reads from whichever of the replicas has the entries.
      *
      * @param lane the slice of a funds log, or {@code StreamSpec.WHOLE}
      */

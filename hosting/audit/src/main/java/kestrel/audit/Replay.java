@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * What every service's replay shares: the choice of where to start, the stored log from there, and the comparison of
- * each copy's newest snapshot, the one that it would restart from, with the replayed state as it goes by.
+ * each replica's newest snapshot, the one that it would restart from, with the replayed state as it goes by.
  *
  * <p>Such a snapshot is as large as the state. So the replay only notes its own digest, and {@link Findings#putOff puts off} loading
  * the snapshot until the states have been freed.
@@ -59,7 +59,7 @@ final class Replay<M extends StateMachine> implements AutoCloseable {
     private final Function<Memory, M> factory;
     /** Oldest first. */
     private final ArrayDeque<Ahead> ahead = new ArrayDeque<>();
-    /** Works beside the replay, since the copies soon drop their snapshots. */
+    /** Works beside the replay, since the replicas soon drop their snapshots. */
     private final ExecutorService fetcher = Executors.newSingleThreadExecutor();
 
     /** {@code upstream} names the logs that the service is derived from, in the order of its snapshots' cursors. */

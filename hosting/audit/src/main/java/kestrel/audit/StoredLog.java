@@ -7,7 +7,7 @@ import kestrel.log.Cursor;
 import kestrel.pipeline.stream.StreamSpec;
 import kestrel.protocol.Decoder;
 
-/** A service's log, read from all its copies in step. They must agree wherever more than one has it. */
+/** A service's log, read from all its replicas in step. They must agree wherever more than one has it. */
 final class StoredLog implements Entries {
     private record Reader(ClusterSurvey.Copy copy, Entries entries) {}
 
@@ -18,7 +18,7 @@ final class StoredLog implements Entries {
     private final List<Reader> readers = new ArrayList<>();
     private Cursor cursor;
 
-    /** At least one copy must have the log from {@code from} on. */
+    /** At least one replica must have the log from {@code from} on. */
     StoredLog(Cut cut, String service, Cursor from) {
         this.cut = cut;
         later = new ArrayList<>(cut.copies(service));

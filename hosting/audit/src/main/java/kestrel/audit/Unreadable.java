@@ -2,7 +2,7 @@ package kestrel.audit;
 
 import java.util.List;
 
-/** Entries could not be read. Only their copies can say whether that is damage, or an archive that is away. */
+/** Entries could not be read. Only their replicas can say whether that is damage, or an archive that is away. */
 public final class Unreadable extends RuntimeException {
     final transient List<ClusterSurvey.Copy> copies;
 

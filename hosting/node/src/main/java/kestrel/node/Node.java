@@ -142,7 +142,7 @@ public final class Node implements Agent {
         data.adopt(data.readTags());
     }
 
-    /** The logs that this process holds, for the simulator to compare with their other copies. */
+    /** The logs that this process holds, for the simulator to compare with their other replicas. */
     public Collection<Source> sources() {
         return sources.get();
     }

@@ -161,7 +161,7 @@ final class Provenance implements Agent {
                         });
     }
 
-    /** Files that lead to no venue are empty, or from a backup, or of no use without another copy's snapshot. */
+    /** Files that lead to no venue are empty, or from a backup, or of no use without another replica's snapshot. */
     private void onExamined(@Nullable Venue venue) {
         // Files from before an upgrade may come back, but nothing tells them from files from before a restore.
         if (wasAdopted && (venue == null || venue.listing().history() != History.FIRST)) {

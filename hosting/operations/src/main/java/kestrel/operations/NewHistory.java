@@ -2,13 +2,13 @@ package kestrel.operations;
 
 import java.util.List;
 import java.util.function.Consumer;
-import kestrel.state.Invariant;
 import kestrel.protocol.History;
 import kestrel.protocol.Listing;
 import kestrel.protocol.Rulebook;
 import kestrel.protocol.Venue;
 import kestrel.protocol.operate.SetHalted;
 import kestrel.replication.OfflineLog;
+import kestrel.state.Invariant;
 import kestrel.state.Leadership;
 
 /**

@@ -2,7 +2,7 @@ package kestrel.pipeline.health;
 
 import kestrel.pipeline.spec.ServiceNames;
 
-/** Whether a copy of a service could do without the others. No copy is let go until another {@link #isVerified}. */
+/** Whether a replica of a service could do without the others. No replica is let go until another {@link #isVerified}. */
 public enum ReplicaIntegrity {
     LOG_HOLE("lacks part of its log, and is repairing it from the other copies; keep them"),
     LOG_UNCHECKED("has yet to check its log and take a snapshot"),
@@ -23,7 +23,7 @@ public enum ReplicaIntegrity {
         return this != LOG_HOLE && this != LOG_UNCHECKED;
     }
 
-    /** Whether it has all that any copy has. */
+    /** Whether it has all that any replica has. */
     public boolean isVerified() {
         return this == VERIFIED || this == ARCHIVE_LOSS;
     }
@@ -32,7 +32,7 @@ public enum ReplicaIntegrity {
         return this == LOG_HOLE || this == ARCHIVE_HOLE || this == ARCHIVE_LOSS;
     }
 
-    /** The rest of a sentence about a copy. */
+    /** The rest of a sentence about a replica. */
     public String describe(String service) {
         return words.formatted(
                 service.equals(ServiceNames.SETTLEMENT)

@@ -7,9 +7,9 @@ import kestrel.protocol.Decoder;
 import kestrel.protocol.Encoder;
 
 /**
- * One copy of one service, for operators and tools. Positions are in its own log.
+ * One replica of one service, for operators and tools. Positions are in its own log.
  *
- * @param lost what its archive lacks of the log, that no other copy was found to have
+ * @param lost what its archive lacks of the log, that no other replica was found to have
  * @param settled the end of what is final and durable
  * @param loadedAt where the snapshot that it started from ended, or zero
  * @param regeneratedBytes log that it produced again after starting, and found identical

@@ -16,9 +16,9 @@ public enum MessageType {
     STREAM_END,
     PIN,
 
-    /** Asks another copy of a log for the pins that it has from its consumers. */
+    /** Asks another replica of a log for the pins that it has from its consumers. */
     ASK_PINS,
-    /** Asks another copy of a log how far back from a position its files reach. */
+    /** Asks another replica of a log how far back from a position its files reach. */
     ASK_START,
 
     READ_BLOCK,
@@ -153,7 +153,7 @@ public enum MessageType {
     VERIFY_STORED_STATES,
     /** Has a process leave a sign in the archive that it uses. The answer is an {@code ArchiveSign}. */
     SIGN_ARCHIVE,
-    /** Asks a copy of a log for its {@code Inventory} of the archived record. */
+    /** Asks a replica of a log for its {@code Inventory} of the archived record. */
     ASK_INVENTORY,
     /** Asks a process whether its archive has all of the ledger that a restore left it to copy. */
     ASK_LEDGER_COPIED,

@@ -31,7 +31,7 @@ public interface Source {
         return false;
     }
 
-    /** Whether consumers should use another copy if they can. */
+    /** Whether consumers should use another replica if they can. */
     default boolean isBusy() {
         return false;
     }

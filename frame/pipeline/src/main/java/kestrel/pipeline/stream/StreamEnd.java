@@ -1,13 +1,13 @@
 package kestrel.pipeline.stream;
 
-/** Why a copy stopped serving a stream. */
+/** Why a replica stopped serving a stream. */
 enum StreamEnd {
     /** The process does not run the service, or the service is starting again. */
     ABSENT,
     TRIMMED,
-    /** The copy is damaged there, or the cursor is not one of this log's. */
+    /** The replica is damaged there, or the cursor is not one of this log's. */
     UNREADABLE,
     DIVERGED,
-    /** Unreadable for now: the copy is not whole, and may yet get those entries, also from a retired twin. */
+    /** Unreadable for now: the replica is not whole, and may yet get those entries, also from a retired twin. */
     REPAIRING
 }

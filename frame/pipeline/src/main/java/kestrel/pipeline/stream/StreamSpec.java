@@ -23,7 +23,7 @@ public record StreamSpec(
     public static final int TRADES = -2;
     /** As {@link #WHOLE}, and what the log has trimmed is read from its archive. */
     public static final int WHOLE_WITH_ARCHIVE = -3;
-    /** Every copy says this often where its log ends, so that a consumer notices when the one it uses falls behind. */
+    /** Every replica says this often where its log ends, so that a consumer notices when the one it uses falls behind. */
     public static final long TIP_NANOS = 20_000_000;
     /** A replica or consumer that is further behind, in the log's own time, is catching up. No failover leaves such a backlog. */
     static final long FAR_BEHIND_NANOS = 200_000_000;

@@ -19,11 +19,11 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Upstream {
     private static final long OVERTAKEN_NANOS = 2 * StreamSpec.TIP_NANOS;
-    /** The tip of a copy that sends a learner its backlog waits behind megabytes, all of which a move would throw away. */
+    /** The tip of a replica that sends a learner its backlog waits behind megabytes, all of which a move would throw away. */
     private static final long BULK_OVERTAKEN_NANOS = 3_000_000_000L;
 
     private static final long REVIEW_NANOS = 500_000_000;
-    /** A copy that brings entries this long after another has them, so many times in a row, is left for a while. */
+    /** A replica that brings entries this long after another has them, so many times in a row, is left for a while. */
     private static final long LATE_NANOS = 8_000_000;
 
     private static final int LATE_TIMES = 4;
@@ -50,7 +50,7 @@ public final class Upstream {
     private long reviewAt;
     private long slowedNanos;
 
-    // A standby's tip that the active copy has yet to reach, and since when.
+    // A standby's tip that the active replica has yet to reach, and since when.
     private long overtakenAt = NONE;
     private long rivalPosition;
     private long rivalWatermark;
@@ -60,7 +60,7 @@ public final class Upstream {
 
     /** Whether {@link Upstreams} will step it in this turn. */
     boolean stirred;
-    /** False only while no copy has ended. Consumers ask in every turn. */
+    /** False only while no replica has ended. Consumers ask in every turn. */
     private boolean anyEnded;
 
     private boolean finished;
@@ -107,7 +107,7 @@ public final class Upstream {
         return buffer.entryEnd();
     }
 
-    /** The furthest that a copy which answers is known to reach. */
+    /** The furthest that a replica which answers is known to reach. */
     public long tip() {
         long tip = 0;
         for (int i = 0; i < copies.size(); i++) {
@@ -116,7 +116,7 @@ public final class Upstream {
         return tip;
     }
 
-    /** For a log that is known to have no entry up to this stamp, whether or not any copy says so. */
+    /** For a log that is known to have no entry up to this stamp, whether or not any replica says so. */
     public void skipTo(long watermark) {
         buffer.skipTo(watermark);
     }
@@ -144,7 +144,7 @@ public final class Upstream {
         return buffer.watermark();
     }
 
-    /** Whether all has been taken that the copies were last known to hold, and the one in use is itself live. */
+    /** Whether all has been taken that the replicas were last known to hold, and the one in use is itself live. */
     public boolean isCaughtUp() {
         if (finished) {
             return true;
@@ -160,38 +160,38 @@ public final class Upstream {
         return true;
     }
 
-    /** Whether more has been taken than any copy that answers now holds. */
+    /** Whether more has been taken than any replica that answers now holds. */
     public boolean isAheadOfCopies() {
         return !finished && copies.stream().noneMatch(copy -> copy.isServing() && copy.tipPosition >= position());
     }
 
-    /** Whether some copy that is live answers. */
+    /** Whether some replica that is live answers. */
     public boolean hasLiveCopy() {
         return copies.stream().anyMatch(copy -> copy.isServing() && copy.live);
     }
 
-    /** Whether every copy answers and is live, so that none can be beyond {@link #tip} unheard. */
+    /** Whether every replica answers and is live, so that none can be beyond {@link #tip} unheard. */
     public boolean hasAllCopiesLive() {
         return copies.stream().allMatch(copy -> copy.isServing() && copy.live);
     }
 
-    /** Whether the next entry has been trimmed from every copy that can be reached. The stream keeps trying. */
+    /** Whether the next entry has been trimmed from every replica that can be reached. The stream keeps trying. */
     public boolean isTrimmed() {
         return isEnded(StreamEnd.TRIMMED);
     }
 
-    /** Whether no copy that can be reached can read at the cursor, as when it is not one of this log's. */
+    /** Whether no replica that can be reached can read at the cursor, as when it is not one of this log's. */
     public boolean isUnreadable() {
         return isEnded(StreamEnd.UNREADABLE);
     }
 
-    /** As {@link #isUnreadable}, but it waits for a copy that is away or is repairing its log. */
+    /** As {@link #isUnreadable}, but it waits for a replica that is away or is repairing its log. */
     public boolean isUnreadableEverywhere() {
         return isUnreadable()
                 && copies.stream().allMatch(copy -> copy.ended == StreamEnd.UNREADABLE && !copy.repairing);
     }
 
-    /** Whether a copy has another history than the one taken so far. A service must then stop. */
+    /** Whether a replica has another history than the one taken so far. A service must then stop. */
     public boolean isDiverged() {
         for (int i = 0; i < copies.size(); i++) {
             if (copies.get(i).ended == StreamEnd.DIVERGED) {
@@ -210,7 +210,7 @@ public final class Upstream {
         }
     }
 
-    /** Tells every copy that this consumer no longer needs what lies before a position. Repeat it now and then. */
+    /** Tells every replica that this consumer no longer needs what lies before a position. Repeat it now and then. */
     public void pin(String consumer, long position) {
         copies.forEach(copy -> copy.pin(spec.service(), consumer, position));
     }
@@ -276,7 +276,7 @@ public final class Upstream {
         return finished;
     }
 
-    /** Every cursor but a claimed one was given out by a copy. */
+    /** Every cursor but a claimed one was given out by a replica. */
     boolean isUnproven(@Nullable Cursor from) {
         return from != null && from.equals(claimed);
     }
@@ -294,7 +294,7 @@ public final class Upstream {
         stir();
     }
 
-    /** Returns false if the copy has only repeated the cursor, which it does before it tries to read. */
+    /** Returns false if the replica has only repeated the cursor, which it does before it tries to read. */
     boolean onEntries(UpstreamReplica from, Decoder message) {
         Invariant.check(from.equals(active), "entries come from the copy in use");
         long before = buffer.receivedPosition();

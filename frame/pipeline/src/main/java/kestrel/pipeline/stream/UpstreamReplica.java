@@ -9,13 +9,13 @@ import kestrel.protocol.Encoder;
 import kestrel.protocol.Stamp;
 import org.jspecify.annotations.Nullable;
 
-/** A consumer's subscription to one copy of a log. An active one brings entries; a standby only says where it ends. */
+/** A consumer's subscription to one replica of a log. An active one brings entries; a standby only says where it ends. */
 final class UpstreamReplica {
     private static final long RETRY_NANOS = 100_000_000;
 
     final PeerProbe peer;
     final Link link;
-    /** The end of the copy's log and its watermark, as last heard. */
+    /** The end of the replica's log and its watermark, as last heard. */
     long tipPosition;
 
     long tipWatermark;

@@ -64,7 +64,7 @@ public final class Upstreams implements Agent {
     }
 
     /**
-     * As {@link #open}, from a cursor that came from outside the cluster. A copy proves it before it sends any entry, and
+     * As {@link #open}, from a cursor that came from outside the cluster. A replica proves it before it sends any entry, and
      * the stream {@link Upstream#isDiverged diverges} if it is false.
      */
     public Upstream openClaimed(StreamSpec spec, List<String> copies, Cursor from) {
@@ -78,7 +78,7 @@ public final class Upstreams implements Agent {
         return stream;
     }
 
-    /** The same names starting at another, so that consumers can spread over the copies. */
+    /** The same names starting at another, so that consumers can spread over the replicas. */
     public static List<String> preferring(List<String> copies, int index) {
         List<String> rotated = new ArrayList<>(copies);
         Collections.rotate(rotated, -index);

@@ -5,8 +5,9 @@ import kestrel.protocol.client.Frames;
 import kestrel.protocol.funds.Call;
 
 /**
- * Makes a session's requests to one partition depend on a session store there, so that they can leave right behind the appends and
- * need not wait for their commit. The log then has the requests only if it has the session store's bytes before them.
+ * Tells funds to take a FIX session's next requests only if it has the session's store up to some position. The
+ * requests can then be sent right behind the store's appends, without waiting for those to commit, and the log still
+ * never has a request before its record in the store.
  */
 final class SessionStoreCondition {
     private final Calls calls;

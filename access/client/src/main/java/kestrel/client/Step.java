@@ -5,7 +5,7 @@ import java.util.List;
 import kestrel.protocol.Listing;
 
 /**
- * The size of a tick, a lot or a unit.
+ * The decimal size of a tick, a lot or a unit, in a form that converts amounts to and from text with long arithmetic.
  *
  * @param unscaled the size times {@code 10^scale}, or zero if that does not fit
  */

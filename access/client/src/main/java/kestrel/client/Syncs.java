@@ -5,7 +5,10 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import kestrel.protocol.client.ClientMessage;
 
-/** Waits, one at a time, for the gateway to have sent each shard's reports up to some stamps. */
+/**
+ * Implements a client's {@code sync}: asks the gateway to say when it has sent every shard's reports up to some stamps,
+ * and completes a future then. Syncs queue, and one is outstanding at a time.
+ */
 final class Syncs {
     private record Open(ClientMessage.Sync message, CompletableFuture<Void> done) {}
 

@@ -11,8 +11,9 @@ import kestrel.protocol.funds.AccountReply.TimerState;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What a client knows and wants of one timer in funds. Starts and stops go one at a time. Renewals go by the clock, and wait
- * neither for those nor for their own answers, which may be behind many reports.
+ * The client's side of one cancel-on-disconnect timer, which runs in funds: the state that the client wants, and the
+ * state that it last heard of. Starts and stops are sent one at a time. Renewals go by the clock, and wait neither for
+ * those nor for their own answers, which may be behind many reports.
  */
 final class Timer {
     private static final int RENEWALS_PER_TIMEOUT = 4;

@@ -30,7 +30,10 @@ import kestrel.protocol.TextIds;
 import kestrel.protocol.Words;
 import org.jspecify.annotations.Nullable;
 
-/** An ExecutionReport about an order that the venue has accepted, in the compact form that the session store holds. Reused. */
+/**
+ * One FIX ExecutionReport about an order that the venue has accepted, with the compact binary form in which the session
+ * store keeps it for resends. The object is reused.
+ */
 final class Execution {
     /** The last byte of a report after which its order rests. */
     static final int WORKING = 1;

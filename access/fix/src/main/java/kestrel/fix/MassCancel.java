@@ -9,8 +9,8 @@ import kestrel.protocol.Reason;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A mass cancel on its way, which funds takes an account at a time. It is turned down only if every part is. Once one is
- * accepted, the others are tried until they are too.
+ * The state of one FIX OrderMassCancelRequest in flight, which funds takes as one request for each account. It is
+ * turned down only if every part is. Once one part is accepted, the others are retried until they are too.
  */
 final class MassCancel {
     final int pair;

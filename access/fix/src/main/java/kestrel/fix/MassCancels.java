@@ -10,7 +10,10 @@ import kestrel.protocol.TextIds;
 import kestrel.protocol.UnlistedPair;
 import org.jspecify.annotations.Nullable;
 
-/** Sees a session's mass cancels through, and says which accounts' later orders they could still take. */
+/**
+ * Drives a FIX session's {@link MassCancel}s to their end, retrying the parts that were refused. It also says for which
+ * accounts one is still under way, since that could cancel an order which the client sent after it.
+ */
 final class MassCancels {
     private static final int MAX_ACCOUNTS = 1 << 14;
     private static final Duration RETRY_DELAY = Duration.ofMillis(100);

@@ -4,7 +4,10 @@ import com.paritytrading.philadelphia.fix44.FIX44Tags;
 import io.netty.buffer.ByteBuf;
 import kestrel.fix.wire.Wire;
 
-/** Sends what is durable on the session store, as fast as the socket takes it. A resend reads the same session store again. */
+/**
+ * The sending side of a FIX session. It reads messages from the session store once they are durable there, renders
+ * them, and writes them as fast as the socket takes them. A ResendRequest is served by reading the store again.
+ */
 final class Outbound {
     /** Small, so that the client reads the start of a burst while the rest is rendered. */
     private static final int BYTES_PER_WRITE = 8 << 10;

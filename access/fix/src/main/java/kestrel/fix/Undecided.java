@@ -5,8 +5,9 @@ import kestrel.state.Invariant;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A session's undecided requests, in the order of their MsgSeqNums. The usual one has no {@link Ticket} here, since its answer brings
- * back all that a ticket would hold.
+ * The queue of a FIX session's requests that the venue has yet to accept or turn down, in order of MsgSeqNum. The
+ * oldest marks where the client must resend from after a failover. A usual request has no {@link Ticket} here, since
+ * its answer brings back all that a ticket would hold.
  */
 final class Undecided {
     /** Set in the entry of a request that has been decided ahead of an earlier one. */

@@ -23,8 +23,9 @@ import kestrel.protocol.client.ReportCursor;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A session's dealings with the venue, through a client that takes over from the session's earlier ones. It goes on
- * from the store's cursor or, where there is none to go on from, from the venue's open orders.
+ * The venue's side of a FIX session: it owns the binary {@code Client} that sends the session's requests and gets its
+ * reports, and which fences the clients of the session's earlier connections. Reports resume from the store's cursor
+ * or, where there is none, start from the venue's open orders.
  */
 final class VenueSession implements ReportListener {
     /** A shard that is down must not keep a session from the others. */

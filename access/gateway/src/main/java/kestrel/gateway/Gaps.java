@@ -21,10 +21,10 @@ import kestrel.protocol.ledger.LedgerReader;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Takes subscriptions over the stretches of shard logs that have been trimmed, by sending their fills from the ledger,
- * which also has all of the transfer lane.
- * A worker of settlement's does the searching; this only passes on its small pages. A subscription's cursor keeps its
- * old position meanwhile and moves by stamp, so it can resume from anywhere in the gap.
+ * Serves subscriptions whose cursors point into a part of a shard's log that has been trimmed. Their fills come from
+ * the ledger instead, which also has all of the transfer lane. A worker of settlement's does the searching, and this
+ * only passes on its small pages. A subscription's cursor keeps its old position meanwhile and moves by stamp, so it
+ * can resume from anywhere in the gap.
  */
 final class Gaps implements Agent {
     private static final int MAX_PASSES = 4;

@@ -8,9 +8,10 @@ import kestrel.platform.Platform;
 import kestrel.platform.RarePath;
 
 /**
- * Brings subscriptions that are a little behind up to the live feeds, by giving each only its own entries of the {@link Tail}. One that
- * has missed much is left to a catch-up feed, which it can share with others like it. But such a feed reads everybody's entries, and must
- * outrun the live one. So a few long replays a second are made too, for the busy clients that send most of a crowd's requests.
+ * Catches up subscriptions that are a little behind, as after a reconnect, by giving each only its own entries from the
+ * in-memory {@link Tail}. One that has missed much is left to a catch-up feed, which it can share with others like it.
+ * But such a feed reads everybody's entries, and must outrun the live one. So a few long replays a second are made too,
+ * for the busy clients that send most of a crowd's requests.
  *
  * <p>Work is counted in bytes of entries to decode, and other steps by what they cost beside that.
  */

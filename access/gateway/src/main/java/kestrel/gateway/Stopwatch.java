@@ -6,8 +6,8 @@ import kestrel.pipeline.health.Vitals;
 import kestrel.protocol.Request;
 
 /**
- * Counts requests, and times one in every two milliseconds from its forwarding to its first result. It reads no clock
- * and allocates nothing. A result costs one look at a table of 2 KiB.
+ * Samples a gateway's latency for its metrics: it counts requests, and times one in every two milliseconds from its
+ * forwarding to its first result. It reads no clock and allocates nothing. A result costs one look at a table of 2 KiB.
  */
 final class Stopwatch {
     private static final long[] BOUNDS_MICROS = {

@@ -10,7 +10,10 @@ import kestrel.protocol.market.Item;
 import kestrel.protocol.market.OrderNews;
 import kestrel.protocol.market.Update;
 
-/** The memory of all feeds' queues together. An item counts once, however many feeds share it. Safe from any thread. */
+/**
+ * Accounts for the memory that the queues of all market data subscribers take together, so that slow readers cannot
+ * exhaust the gateway. An item counts once, however many feeds share it. Safe from any thread.
+ */
 final class Queues {
     private static final int ITEM_BYTES = 256;
     private static final int ROW_BYTES = 56;

@@ -29,7 +29,10 @@ import kestrel.protocol.Reason;
 import kestrel.protocol.Words;
 import org.jspecify.annotations.Nullable;
 
-/** One request and its answer. It belongs to its loop's thread. Only the first answer counts. */
+/**
+ * One HTTP request and its response, as a route's handler sees them: the caller's key, the query and body, and the ways
+ * to answer. It belongs to its loop's thread. Only the first answer counts.
+ */
 public final class Exchange {
     /** Any request may name, in its query, the history that it belongs to. */
     static final String HISTORY = "history";

@@ -6,7 +6,10 @@ import kestrel.protocol.Phase;
 import kestrel.protocol.PhaseChange;
 import kestrel.protocol.client.Notice;
 
-/** Writes status messages. */
+/**
+ * Writes the venue's status messages as JSON for the WebSocket: changes to pairs and their phases, deposits and
+ * withdrawals.
+ */
 final class Notices {
     private Notices() {}
 

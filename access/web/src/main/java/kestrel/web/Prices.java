@@ -21,7 +21,7 @@ import kestrel.protocol.market.Reversal;
 import kestrel.protocol.market.Update;
 import org.jspecify.annotations.Nullable;
 
-/** Market data as JSON. */
+/** Writes market data as JSON, and serves the reads of a pair's depth and recent trades. */
 record Prices(MarketData data) {
     CompletableFuture<Calls.Body> depth(int pair, int levels) {
         return data.depth(pair, levels).thenApply(depth -> (markets, out) -> writeDepth(depth, markets, out));

@@ -6,7 +6,10 @@ import java.util.function.LongConsumer;
 import kestrel.pipeline.Host;
 import kestrel.pipeline.stream.Source;
 
-/** Tells each store where workers could not read its entries, so that a damaged replica does not go on counting as whole. */
+/**
+ * Carries the positions at which search workers could not read a log to the process's thread, which tells the log's
+ * store. The store then checks and repairs it, and the replica no longer counts as verified.
+ */
 final class FailedReads {
     private record Failure(String service, long position) {}
 

@@ -2,7 +2,7 @@ package kestrel.history;
 
 import java.util.Arrays;
 
-/** A list that can be sorted in place. */
+/** A growable list of primitive longs that can be sorted in place, so that building an index makes no garbage. */
 final class Longs {
     private long[] values = new long[64];
     private int size;

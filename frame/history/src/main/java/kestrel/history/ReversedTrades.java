@@ -5,7 +5,10 @@ import java.util.Set;
 import kestrel.protocol.ledger.TradeId;
 import kestrel.protocol.operate.ReverseTrade;
 
-/** All that the ledger has reversed. A reversal lies after its trade, perhaps long after, so a page cannot tell by itself. */
+/**
+ * The set of trades that operators have reversed, read from the ledger and kept up to date. Searches use it to mark
+ * such trades: a reversal lies after its trade, perhaps long after, so a page of results cannot tell by itself.
+ */
 final class ReversedTrades {
     private static final long NO_GAP = Long.MAX_VALUE;
 

@@ -34,7 +34,10 @@ import kestrel.platform.Worker;
 import kestrel.protocol.Reason;
 import org.jspecify.annotations.Nullable;
 
-/** What the services of one process share: its disk, workers and links, and the serving of their logs. */
+/**
+ * What the services of one process share: its disk, its I/O workers, its links to other processes, and the server that
+ * streams their logs to consumers.
+ */
 public final class Host {
     private static final String WRITER = "log-writer";
     private static final int LOADERS = 4;

@@ -1,6 +1,9 @@
 package kestrel.pipeline;
 
-/** The pace of the chores that no request waits for: health reports, pins, trimming and the start of snapshots. */
+/**
+ * The common 50 ms tick of the chores that no request waits for: health reports, pins, trimming and the start of
+ * snapshots.
+ */
 public final class MaintenanceSchedule {
     public static final long TICK_NANOS = 50_000_000;
 

@@ -149,7 +149,7 @@ public final class Store<M extends StateMachine> {
     }
 
     /**
-     * What this replica lets its upstream trim: what its fallback snapshot covers, once its own log is known to be whole.
+     * What this replica lets its upstream trim: what its fallback snapshot covers, once its own log is verified.
      * The archive holds nothing that upstream could still give.
      */
     public SnapshotHeader covered() {

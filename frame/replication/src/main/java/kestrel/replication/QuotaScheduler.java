@@ -6,8 +6,9 @@ import kestrel.replication.consensus.Group;
 import kestrel.replication.consensus.ReplicatedLog;
 
 /**
- * While a leader's disk is short of room, takes its messages from the {@link Inbox} in <em>servings</em>. Each connection's are decided apart, to see
- * what they cost, and charged to its {@link LogQuota}.
+ * Schedules a funds leader's requests while its disk is nearly full, so that no client can fill the log with refusals.
+ * It takes messages from the {@link Inbox} in periodic <em>servings</em>, and decides each connection's apart, to
+ * measure the bytes that they log and charge those to its {@link LogQuota}.
  */
 final class QuotaScheduler {
     /** The most portions that a serving decides. Each is of one connection, which is then charged. */

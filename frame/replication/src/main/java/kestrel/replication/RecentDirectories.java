@@ -4,8 +4,9 @@ import java.util.Arrays;
 import kestrel.protocol.Decoder;
 
 /**
- * Where the slices of the latest committed batches lie. Every lane asks for its slice of every batch, so reading a batch's
- * directory anew for each would cost a member the square of the number of shards.
+ * A cache of where each shard's slice lies within the latest committed batches of the funds log. Every shard asks for
+ * its slice of every batch, so parsing a batch's directory anew for each would cost a member the square of the number
+ * of shards.
  */
 final class RecentDirectories {
     private static final int KEPT_BITS = 8;

@@ -12,8 +12,9 @@ import org.agrona.collections.LongHashSet;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One turn of a leader's machine. The {@link Sequencer} fills it, the {@link RoundRunner} runs it, perhaps on another thread, and
- * the sequencer then takes what came of it. Only one of them has it at a time.
+ * One unit of work for a funds leader's state machine, with its inputs and then its results. The {@link Sequencer}
+ * fills it with requests and feedback, the {@link RoundRunner} runs it, perhaps on another thread, and the sequencer
+ * takes it back. Only one of them has it at a time, so the two threads share nothing else.
  */
 final class Round {
     /** What {@link #inputs} holds. Each is followed by what the method of the same name writes. */

@@ -7,7 +7,11 @@ import kestrel.replication.consensus.Group;
 import kestrel.replication.consensus.Leader;
 import kestrel.replication.consensus.ReplicatedLog;
 
-/** Says when a leader's open batch is to be sealed, and with which stamp. The open batch is the one after the last seal that was sent off. */
+/**
+ * The group commit policy of a funds leader: says when the batch that is being filled (the <em>open</em> batch) is
+ * sealed and appended to the log, and with which stamp. Sealing early lowers latency, and sealing late shares one sync
+ * among more requests.
+ */
 final class SealPolicy {
     static final int FULL_BATCH_BYTES = 128 * 1024;
     /** In a burst, the followers start on a batch of this many bytes of requests while the next is being decided. */

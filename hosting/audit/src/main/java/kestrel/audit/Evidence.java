@@ -10,8 +10,8 @@ import kestrel.state.Memory;
 import kestrel.state.StateMachine;
 
 /**
- * All that an audit may ask of a cluster. Calls block, may come from any thread, and throw {@link Violation},
- * {@link Unreadable} or {@link Overtaken}.
+ * The audit's view of a cluster: every read that it may make of statuses, snapshots and logs. Calls block, may come
+ * from any thread, and throw {@link Violation}, {@link Unreadable} or {@link Overtaken}.
  */
 interface Evidence {
     /** Asks every process that can be reached. */

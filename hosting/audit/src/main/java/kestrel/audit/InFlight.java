@@ -24,8 +24,9 @@ import kestrel.state.Memory;
 import kestrel.state.RecordTable;
 
 /**
- * What had happened by the cut and had not yet been fed back to funds. Adding it to funds' state brings that to the
- * same position as the shards and settlement. In a quiet cluster there is none.
+ * Lets the audit reconcile a cluster that is trading: it collects the results and settlements that had happened by the
+ * {@link Cut} and had not yet been fed back to funds. Adding them to funds' state brings that to the same position as
+ * the shards and settlement. In a quiet cluster there are none.
  */
 final class InFlight {
     private static final int AVAILABLE = 0;

@@ -18,8 +18,9 @@ import kestrel.replication.site.StandbyHas;
 import kestrel.runtime.LoopThread;
 
 /**
- * Holds a reader of the ledger at a transfer or a reversal until the standby has it, as the answer to its call is held. Somebody
- * might otherwise pay out on a withdrawal that a forced promotion then loses. Safe from any thread.
+ * Makes a reader of the ledger wait at a transfer or a reversal until the standby site has it, just as the answer to
+ * its call waits. Somebody might otherwise pay out on a withdrawal that a forced promotion then loses. Safe from any
+ * thread.
  */
 final class StandbyWait {
     /** Short, since a gateway runs only a few searches at a time. */

@@ -15,7 +15,11 @@ import kestrel.protocol.ledger.LedgerReader;
 import kestrel.protocol.ledger.LedgerRecord;
 import kestrel.runtime.LoopThread;
 
-/** Holds a reader of the ledger at a withdrawal until the witness has it, as the answer to its call is held. Safe from any thread. */
+/**
+ * Makes a reader of the ledger wait at a withdrawal until the payout log in the witness has it, just as the answer to
+ * its call waits. Somebody might otherwise pay out on a withdrawal that a restored venue knows nothing of. Safe from
+ * any thread.
+ */
 final class WitnessWait {
     /** Short, since a gateway runs only a few searches at a time. */
     private static final Duration PATIENCE = Duration.ofSeconds(5);

@@ -24,8 +24,9 @@ import kestrel.protocol.History;
 import kestrel.protocol.Key;
 
 /**
- * A process's files, and the tag that those of the venue's history have. It comes from the history that the cluster file names.
- * Restores before 0.5.0 named none, but each made a new secret, so otherwise it comes from that. Every call blocks.
+ * Reads and sets the history tags on a process's files, by which {@link Provenance} tells this venue's data from data
+ * of before a restore. The right tag comes from the history that the cluster file names. Restores before 0.5.0 named
+ * none, but each made a new secret, so otherwise it comes from that. Every call blocks.
  */
 final class DataFolder {
     private static final String MARK = "admitted";

@@ -12,7 +12,10 @@ import kestrel.protocol.Encoder;
 import kestrel.protocol.operate.BringBack;
 import kestrel.protocol.operate.SetAside;
 
-/** Sets aside a shard that fails on one batch, and brings it back. */
+/**
+ * The work of {@code shard set-aside} and of its undoing. A shard whose code fails on one batch is parked, so that
+ * settlement and the other shards go on. It keeps its input, and matches all that once the bug is fixed.
+ */
 public final class Asides {
     private Asides() {}
 

@@ -8,7 +8,10 @@ import kestrel.protocol.Decoder;
 import kestrel.protocol.Encoder;
 import kestrel.state.DerivedMachine;
 
-/** A shard that a tool takes on from a snapshot. It is offered the slices of every funds log by their stamps, and takes its own input. */
+/**
+ * Replays one shard offline, in a tool, from a snapshot. It is offered the slices of every funds log in order of stamp,
+ * and applies those that are its own input.
+ */
 final class ReplayedShard {
     private final Wiring wiring;
     private final int shard;

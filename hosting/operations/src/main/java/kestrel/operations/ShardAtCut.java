@@ -29,7 +29,10 @@ import kestrel.runtime.FolderDisk;
 import kestrel.state.DerivedMachine;
 import kestrel.state.Memory;
 
-/** Replays a shard of a damaged cluster over the parts of the funds logs that survive, up to a stamp. */
+/**
+ * Replays a shard of a damaged cluster over the parts of the funds logs that survive, up to a stamp, to find the
+ * {@link BegunWork} that it still owed there.
+ */
 record ShardAtCut(Site site, ClusterSurvey survey, List<Prefix> prefixes, long cut) {
     /** @param keptStamp no later snapshot is used */
     BegunWork begunWork(int shard, long keptStamp) {

@@ -17,7 +17,10 @@ import kestrel.protocol.funds.Balance;
 import kestrel.protocol.funds.Call.Transfers.Row;
 import kestrel.runtime.Futures;
 
-/** Gives each account what the traffic needs, unless it has that from an earlier run, and tells the checker of both. */
+/**
+ * Deposits, before a benchmark starts, what each account needs for the traffic, unless it has that from an earlier run.
+ * The checker is told of every opening balance.
+ */
 final class Funding {
     private static final int BATCH_ROWS = 500_000;
 

@@ -17,7 +17,10 @@ import kestrel.protocol.client.Accounts;
 import kestrel.protocol.funds.Call.Transfers.Row;
 import kestrel.runtime.Futures;
 
-/** A pair and accounts apart from the traffic's, on which one long piece of work is set off to see what it does to the other pairs. */
+/**
+ * A pair and accounts apart from the benchmark's traffic, on which one long piece of work, such as an uncross or a
+ * cascade of stops, is set off to measure how it delays the other pairs.
+ */
 final class SideWorkload implements AutoCloseable {
     /** Even ones buy, and odd ones sell. */
     private static final int ACCOUNTS = 200;

@@ -2,7 +2,10 @@ package kestrel.checker;
 
 import java.util.TreeMap;
 
-/** The price of an uncross, and the lots that it trades. Both are zero if nothing crosses. */
+/**
+ * The checker's own calculation of an auction's uncross: the price, and the lots that trade at it. Both are zero if
+ * nothing crosses.
+ */
 record Clearing(long price, long volume) {
     /** What changes on reaching a price from below. */
     private static final class Change {

@@ -3,7 +3,10 @@ package kestrel.checker;
 import java.util.ArrayList;
 import java.util.List;
 
-/** What one account's quotes have left on one pair. */
+/**
+ * The checker's model of one market maker's standing quote on one pair: its levels in the {@link Book}, and what they
+ * needed to lock.
+ */
 final class Ladder {
     /** Its rows of the {@link Book}: bids best first, then asks best first. */
     final List<Integer> orders = new ArrayList<>();

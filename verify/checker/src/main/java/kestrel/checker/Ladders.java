@@ -5,7 +5,10 @@ import java.util.List;
 import kestrel.checker.accounts.Effect;
 import org.agrona.collections.Long2ObjectHashMap;
 
-/** The ladders on one pair's book, and what must be reported and released as their levels leave it. */
+/**
+ * The checker's model of all makers' quotes on one pair's book. As a level leaves the book, this queues the report that
+ * the venue owes, and releases its lock.
+ */
 final class Ladders {
     /** A level that has left the book, under the id of the quote that made it. */
     record Ended(long id, Level level) {}

@@ -7,7 +7,10 @@ import java.util.function.LongPredicate;
 import java.util.stream.Stream;
 import org.agrona.collections.Long2ObjectHashMap;
 
-/** The makers' protection on one pair: when it must trip, and that each trip is told in its turn. */
+/**
+ * Checks market maker protection on one pair: that a maker's quotes are pulled exactly when its fills in the window
+ * reach its limit, and that each such trip is reported in its turn.
+ */
 final class MakerProtection {
     private record Fill(long venueMicros, long quantity) {}
 

@@ -4,7 +4,10 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
 
-/** Follows whether a pair trades or collects, and judges whether each change had its cause and came in time. */
+/**
+ * Checks a pair's auctions and breaker pauses. It follows whether the pair trades continuously or collects orders, and
+ * judges whether each change had its cause and came in time.
+ */
 final class Phases {
     private static final long NO_TICK = -1;
 

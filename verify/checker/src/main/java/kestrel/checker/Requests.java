@@ -5,7 +5,10 @@ import java.util.List;
 import org.agrona.collections.Long2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
-/** A pair's requests in flight. Several may share an id, and the oldest is found first. */
+/**
+ * The checker's table of one pair's requests in flight, by account and id. A retry or a reused id gives several with
+ * one key, and the oldest is found first.
+ */
 final class Requests {
     private final Long2ObjectHashMap<Request> byHash = new Long2ObjectHashMap<>(64, 0.4f);
 

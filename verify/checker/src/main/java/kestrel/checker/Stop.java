@@ -1,6 +1,9 @@
 package kestrel.checker;
 
-/** An order that has yet to enter its book, or the trigger of an {@link Oco}, which has the terms that it was placed with. */
+/**
+ * The checker's model of a stop order that has yet to enter its book, or of the trigger of an {@link Oco}, with the
+ * terms that it was placed with.
+ */
 final class Stop {
     final long account;
     final long id;

@@ -14,7 +14,10 @@ import kestrel.protocol.Encoder;
 import kestrel.simworld.SimDisk;
 import kestrel.simworld.World;
 
-/** The faults that take away what a disk had safely stored. */
+/**
+ * The simulator's faults that destroy data which a disk had safely stored: damaged files, and disks that come back old
+ * or empty.
+ */
 final class BadDisks {
     private record Backup(SimDisk.Image image, boolean foreign) {}
 

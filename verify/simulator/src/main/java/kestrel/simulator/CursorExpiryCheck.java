@@ -6,7 +6,10 @@ import kestrel.pipeline.spec.Setting;
 import kestrel.protocol.client.ReportCursor;
 import kestrel.simworld.World;
 
-/** Checks that a cursor expires only with cause, since the checker hears nothing after that. */
+/**
+ * Checks that the simulated venue tells a client that its cursor has expired only when the logs were really allowed to
+ * be trimmed past it. The checker hears nothing from that client afterwards, so a false expiry would hide bugs.
+ */
 final class CursorExpiryCheck {
     /** The cluster's rounds see an entry a little after it was written. */
     private static final Duration SEEN_LATE = Duration.ofMillis(50);

@@ -18,7 +18,10 @@ import kestrel.protocol.Side;
 import kestrel.protocol.ledger.LedgerTrade;
 import kestrel.protocol.operate.ReverseTrade;
 
-/** What one FIX session was told, held against itself as it comes and against the ledger at the end. */
+/**
+ * Checks what one simulated FIX session is told: each ExecutionReport against the session's earlier ones as it comes,
+ * and its fills against the ledger at the end.
+ */
 final class FixBooks {
     private record Trade(String pair, long tradeSeq) {}
 

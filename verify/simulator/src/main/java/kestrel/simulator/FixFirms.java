@@ -18,8 +18,9 @@ import kestrel.simworld.World;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Two trading sessions and a drop copy on accounts that the first trader uses too. One resends its requests after a
- * failover, and one fills their gap. Each drops its connection now and then, often for longer than the shard logs last.
+ * The FIX clients of a simulated run: two trading sessions and a drop copy, on accounts that the first trader uses too.
+ * After a failover one resends its requests, and one skips them with a gap fill. Each drops its connection now and
+ * then, often for longer than the shards keep their logs.
  */
 final class FixFirms {
     static final long FIRST_ID = 1_000_000_000;

@@ -10,7 +10,10 @@ import java.util.TreeMap;
 import kestrel.simulator.Program.Seen;
 import org.jspecify.annotations.Nullable;
 
-/** Checks that whatever any copy of a log has ever let out is the same in every copy, for ever after. */
+/**
+ * Checks in the simulator that the replicas of each log never disagree: once any of them has let consumers see an
+ * entry, every replica has the same bytes there, for ever after.
+ */
 final class LogAgreement {
     /** For each service, its entries by the position after them. */
     private final Map<String, NavigableMap<Long, Seen>> entries = new HashMap<>();

@@ -14,7 +14,7 @@ import kestrel.simworld.Host;
 import kestrel.simworld.Packets;
 import kestrel.simworld.World;
 
-/** What a run asked of each role's busiest machine's network.  */
+/** Reports the network load of a simulated run: the packets of the busiest machine in each role. */
 final class PacketCount {
     private PacketCount() {}
 

@@ -28,7 +28,10 @@ import kestrel.simworld.Host;
 import kestrel.simworld.SimDisk;
 import kestrel.simworld.World;
 
-/** One of two sites: the production nodes, and an operator's tool that no fault touches. */
+/**
+ * One site of a simulated venue that has a standby or a rival: its machines, which run the production nodes, and an
+ * operator's tool that no fault touches.
+ */
 final class SimSite {
     private static final Duration ROUND = Duration.ofMillis(50);
     private static final long GENESIS_MICROS = 1_700_000_000_000_000L;

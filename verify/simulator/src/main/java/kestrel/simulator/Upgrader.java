@@ -9,8 +9,8 @@ import kestrel.protocol.operate.FinalizeUpgrade;
 import kestrel.simworld.World;
 
 /**
- * Takes machines forward and back between two releases, then all forward, and finalizes, with no regard for what else is going
- * wrong. The old release then returns on one machine, and must stop.
+ * Plays a rolling upgrade in the simulator, while faults strike: it takes machines forward and back between two
+ * releases, then all forward, and finalizes. The old release then returns on one machine, and must stop.
  */
 final class Upgrader {
     private static final Duration GAP = Duration.ofMillis(300);

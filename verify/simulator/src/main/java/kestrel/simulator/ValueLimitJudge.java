@@ -16,7 +16,10 @@ import kestrel.protocol.ResultReader;
 import kestrel.protocol.TimeInForce;
 import kestrel.protocol.ValueLimit;
 
-/** Holds the shards' logs to the makers' limits by value, which the independent checker does not know. */
+/**
+ * Checks market makers' limits on filled value against the shards' logs of a simulated run. The logs show the order in
+ * which fills were counted, which no client, and so not the independent checker, can know.
+ */
 final class ValueLimitJudge {
     private record Holder(long account, int asset) {}
 

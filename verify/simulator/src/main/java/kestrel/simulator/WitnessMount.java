@@ -6,7 +6,10 @@ import java.util.List;
 import kestrel.platform.Disk;
 import kestrel.platform.DiskFile;
 
-/** One machine's way to the witness or the archive, which can fail, or show the empty folder that lies under the mount. */
+/**
+ * A simulated network mount of the witness's or the archive's storage on one machine. It can fail, or be unmounted and
+ * show the empty folder underneath.
+ */
 final class WitnessMount implements Disk {
     enum State {
         MOUNTED,

@@ -29,9 +29,9 @@ import kestrel.protocol.funds.OpenOrder;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Holds what the venue states about one client's orders to that client's own reports: the state that comes with a
- * tracked order's events, open orders at their cursor, fates and recent fills. It keeps every report, so it suits runs of
- * up to about a million. The client must have had all its accounts' reports from the start.
+ * Checks that the venue's statements about one client's orders agree with that client's own reports: the state that
+ * comes with a tracked order's events, open orders at their cursor, status answers and recent fills. It keeps every
+ * report, so it suits runs of up to about a million. The client must have had all its accounts' reports from the start.
  */
 public final class Statements {
     private record Id(long account, long clientOrderId) {}

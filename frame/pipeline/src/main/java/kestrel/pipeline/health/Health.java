@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param liveServices the placement indexes of the derived services that it runs and that have caught up
  * @param wholeServices those of them that are {@link ReplicaIntegrity#VERIFIED}, or would be but for a shard's archive
- * @param lacksOnlyArchive whether it runs settlement, which is live and would be whole but for its archive
+ * @param lacksOnlyArchive whether it runs settlement, which is live and would be verified but for its archive
  * @param shortOfDisk whether its own logs are taking up its room, so that no more orders may be added to them
  */
 public record Health(

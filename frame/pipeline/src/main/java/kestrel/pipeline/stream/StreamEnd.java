@@ -8,6 +8,6 @@ enum StreamEnd {
     /** The replica is damaged there, or the cursor is not one of this log's. */
     UNREADABLE,
     DIVERGED,
-    /** Unreadable for now: the replica is not whole, and may yet get those entries, also from a retired twin. */
+    /** Unreadable for now: the replica is not verified, and may yet get those entries, also from a retired twin. */
     REPAIRING
 }

@@ -1,6 +1,9 @@
 package kestrel.replication.consensus;
 
-/** How long a leader's entries take to commit, from timing one after another. */
+/**
+ * Measures a leader's commit latency by timing one entry at a time, from its append to its commit. An entry that is
+ * still waiting counts for as long as it has waited.
+ */
 final class CommitLag {
     private long timedEnd;
     private long timedSince;

@@ -4,8 +4,8 @@ import kestrel.protocol.Decoder;
 import kestrel.protocol.Encoder;
 
 /**
- * What counts against a member where either of two could lead, in order of weight. The next leader has a backlog to clear, so a
- * little more speed shortens the trouble by much.
+ * Breaks the tie between two members that could both lead, by what would make each slow, in order of weight. A new
+ * leader has a backlog to clear, so a little more speed shortens a failover by much.
  *
  * @param cold whether its leading code has yet to be compiled
  * @param stallNanos how long its machine stands still in a bad second, or {@link #UNKNOWN}

@@ -15,7 +15,10 @@ import kestrel.replication.consensus.Group;
 import kestrel.replication.site.WitnessFiles.Verdict;
 import org.jspecify.annotations.Nullable;
 
-/** The changes that the live site's leader makes to {@link Sites}: those that operators ask for, and attaching a standby that keeps up. */
+/**
+ * Decides, for the live site's leader, the next change to log in its relation with the standby ({@link Sites}): those
+ * that operators ask for, such as a detach or a planned switch, and attaching a standby once it keeps up.
+ */
 public final class SitePlanner {
     /** A standby keeps up if it lags by less than this. It is attached once it has for as long. */
     public static final long KEEPS_UP_NANOS = 1_000_000_000;

@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Begins the moves that leave each {@link Placement#isolated isolated} shard alone in its two processes. Its neighbours are the
  * ones to go: they are quiet, whereas a new twin of the busy shard would have to catch up with cold code. {@link TwinReplacement}
- * ends each move once the new twin is whole, so no shard ever has fewer than two.
+ * ends each move once the new twin is verified, so no shard ever has fewer than two.
  */
 public final class Isolation {
     /** Each is a snapshot to copy and a replay, beside the trading. */

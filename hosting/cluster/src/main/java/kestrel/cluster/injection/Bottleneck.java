@@ -1,6 +1,8 @@
 package kestrel.cluster.injection;
 
-/** A queue that passes so many units a second. Safe from any thread. */
+/**
+ * Models a slow link or disk for an injected fault: a queue that passes so many units a second. Safe from any thread.
+ */
 final class Bottleneck {
     private long freeAtNanos = Long.MIN_VALUE;
 

@@ -12,7 +12,10 @@ import kestrel.protocol.Fields;
 import kestrel.protocol.OrderField;
 import kestrel.protocol.Request;
 
-/** The venue's {@link AccountTerms}, arranged for giving each order its own. It is no part of the replicated state. */
+/**
+ * Looks up an account's fee rates and firm, which funds adds to each order that it accepts. It is an index of the
+ * venue's {@link AccountTerms}, and no part of the replicated state.
+ */
 public final class TermsIndex {
     private static final int FILTER_BITS = 1 << 18;
     private static final Terms PLAIN = Terms.of(0, 0);

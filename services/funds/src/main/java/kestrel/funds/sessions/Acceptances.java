@@ -6,8 +6,8 @@ import kestrel.protocol.funds.AnswerRun;
 import kestrel.state.Lookahead;
 
 /**
- * Requests of one session that have been accepted one after another, with rising numbers. Their answers are remembered and sent together,
- * before anything else is done with any session.
+ * Batches the answers to a run of one session's requests that were accepted one after another. They are remembered and
+ * sent together, which is cheaper than one by one, and always before anything else is done with any session.
  */
 public final class Acceptances {
     final long[] numbers = new long[Lookahead.GROUP];

@@ -6,7 +6,10 @@ import kestrel.funds.changes.Slices;
 import kestrel.protocol.Request;
 import kestrel.state.Lookahead;
 
-/** Decoded requests that are fetched for, and decided, together. They come in <em>parts</em>, each of one run. */
+/**
+ * A reusable buffer of decoded requests whose table rows a leader prefetches together before it decides them. They come
+ * in <em>parts</em>, each from one client message ({@link Run}).
+ */
 final class RequestGroup {
     static final int CAPACITY = Lookahead.GROUP;
 

@@ -1,8 +1,9 @@
 package kestrel.funds.shares;
 
 /**
- * Notices when no leader has been deciding. What clients sent meanwhile arrives at once, so each key may go beyond its rate by what
- * that time was worth, while the backlog drains.
+ * Keeps a failover from causing {@code rate_limited} refusals. It notices a time in which no leader was deciding. What
+ * clients sent meanwhile arrives at once, so each key may exceed its rate by that time's worth while the backlog
+ * drains.
  */
 final class Stalls {
     /** A leader that is well has a turn far more often. */

@@ -6,9 +6,9 @@ import kestrel.state.LeaderContext;
 import org.agrona.collections.Int2ObjectHashMap;
 
 /**
- * Bounds the resting orders that some requests, while on their way, can make the shards trade or remove. Funds, the
- * gateways and settlement all have to take those results. So a window that was full for long stays shut for as long again,
- * and on any hardware leaves half of the time to everyone else.
+ * A flow-control window on matching work: it bounds the resting orders that some requests in flight can make the shards
+ * trade or remove. Funds, the gateways and settlement all have to take those results. So a window that was full for
+ * long stays shut for as long again, which on any hardware leaves half of the time to everyone else.
  */
 public final class WorkWindow {
     /** A shorter wait was for the network, and not for work. */

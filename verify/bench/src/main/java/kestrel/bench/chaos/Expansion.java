@@ -18,7 +18,10 @@ import kestrel.pipeline.spec.ServiceNames;
 import kestrel.pipeline.spec.Setting;
 import kestrel.protocol.Listing;
 
-/** Makes room while traffic runs: for accounts, in a new funds partition, or for the busiest pair. */
+/**
+ * Chaos scenarios that grow the cluster while traffic runs: they add funds partitions, or give the busiest pair's shard
+ * processes of its own.
+ */
 enum Expansion implements Scenario {
     ADD_PARTITION,
     /** Two more partitions, and meanwhile the processes concerned are killed in turn. */

@@ -12,7 +12,7 @@ import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 import kestrel.cluster.CommandException;
 
-/** What scenarios do to a process's files. */
+/** The file operations with which chaos scenarios damage, copy or move a process's data. */
 final class FileEdits {
     private interface Edit {
         void apply(RandomAccessFile file) throws IOException;

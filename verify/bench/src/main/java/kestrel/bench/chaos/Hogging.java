@@ -24,7 +24,10 @@ import kestrel.protocol.client.Accounts;
 import kestrel.protocol.funds.AccountCall;
 import kestrel.protocol.operate.RevokeKey;
 
-/** The ways in which one key could stall the rest. None may cause an election, or a refusal for another key. */
+/**
+ * The noisy-neighbour chaos scenarios: each is a way in which one key could stall the venue for all others. None may
+ * cause an election, or a refusal for another key.
+ */
 enum Hogging implements Scenario {
     /** One sell for a whole deep book, and then enough such sells at once to clear it. */
     GIANT_SWEEP(Allowance.UNLIMITED) {

@@ -7,7 +7,7 @@ import kestrel.bench.Settings;
 import kestrel.bench.chaos.Fault.Episode;
 import kestrel.pipeline.spec.Setting;
 
-/** One kind of fault on each victim in turn, with a full recovery in between. */
+/** A chaos scenario that injects one kind of fault into each victim in turn, with a full recovery in between. */
 record InTurn(Fault fault, List<Victim> victims) implements Scenario {
     @Override
     public Map<Setting, Long> arrange(Settings settings, Scale scale) {

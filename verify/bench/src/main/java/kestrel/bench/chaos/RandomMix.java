@@ -17,7 +17,7 @@ import kestrel.pipeline.spec.Setting;
 
 /**
  * Rounds of up to three overlapping faults, some followed by a kill during the recovery. A round harms at most one
- * disk of each service, and the next starts only when every log is whole, so the cluster must survive them all.
+ * disk of each service, and the next starts only when every log is verified, so the cluster must survive them all.
  */
 final class RandomMix implements Scenario {
     private static final int MAX_FAULTS = 3;

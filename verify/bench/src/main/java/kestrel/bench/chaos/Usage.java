@@ -6,8 +6,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 
 /**
- * What a running process holds. Sizes are rounded up, so that zero means nothing. Only Linux tells of memory and open
- * files; elsewhere they are zero.
+ * The resources of a running process that a long run watches for leaks. Sizes are rounded up, so that zero means
+ * nothing. Only Linux reports memory and open files, and elsewhere they are zero.
  */
 enum Usage {
     MEMORY_MIB,

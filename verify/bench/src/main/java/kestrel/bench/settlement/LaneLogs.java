@@ -15,7 +15,10 @@ import kestrel.protocol.Encoder;
 import kestrel.runtime.FolderDisk;
 import kestrel.state.DerivedMachine;
 
-/** Settlement's input, merged and in memory: the transfers that come before the first order, and then all the rest. */
+/**
+ * The input of settlement's microbenchmark: a real run's shard and transfer logs, merged and in memory. The transfers
+ * that come before the first order are kept apart, as the set-up.
+ */
 public record LaneLogs(int shards, Encoder funding, Encoder traffic) {
     /** As much as settlement's process hands its machine at once. */
     private static final int RUN_BYTES = 128 * 1024;

@@ -5,7 +5,10 @@ import java.util.stream.Stream;
 import kestrel.checker.Promise;
 import kestrel.checker.Violations;
 
-/** {@code insufficient_funds} is wrong if the money was there even with every doubt settled against the account. */
+/**
+ * Checks one {@code insufficient_funds} rejection. It is wrong if the account had the money even when every effect then
+ * in flight is counted against it.
+ */
 final class FundsRejection extends Question {
     private static final class Need {
         final int asset;

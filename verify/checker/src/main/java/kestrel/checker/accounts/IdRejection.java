@@ -3,7 +3,7 @@ package kestrel.checker.accounts;
 import kestrel.checker.Promise;
 import kestrel.checker.Violations;
 
-/** {@code duplicate_id} is wrong if no order with that id can have been open. */
+/** Checks one {@code duplicate_id} rejection. It is wrong if no order with that id can have been open at the time. */
 final class IdRejection extends Question {
     private final long id;
     private boolean mayHaveBeenOpen;

@@ -15,7 +15,10 @@ import kestrel.checker.recording.Header;
 import kestrel.checker.recording.Packer;
 import kestrel.checker.recording.Unpacker;
 
-/** Sends each row of the venue's listings to the share that has its account or pair, and joins the shares' tallies. */
+/**
+ * The end of a check that is spread over machines: sends each row of the venue's final balances, orders and trades to
+ * the share that checks its account or pair, and joins the shares' tallies into one verdict.
+ */
 public final class SpreadListings implements FinalState {
     private static final int BALANCE = 0;
     private static final int ORDER = 1;

@@ -39,7 +39,7 @@
     <module>hosting/audit</module>
     <module>hosting/operations</module>
     <module>verify/checker</module>
-    <module>verify/witness</module>
+    <module>verify/observer</module>
     <module>verify/simulator</module>
     <module>verify/bench</module>
     <module>verify/fuzz</module>

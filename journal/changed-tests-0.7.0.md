@@ -81,3 +81,5 @@ Another model read the tests that the first had tightened, and the tests and che
 | `CrowdTest.thousandsOfFollowers…`, for the known issue of one key's crowd | **Narrower:** it has binary clients, and counts packets in simulated time, where the deleted case timed 4,000 WebSockets. That case was run once more on `287435fb`, at a load of 130, and its bug did not show (4.6 ms, then 4.2) |
 | `FixTermsTest`, `FixTradingTest` | Changed by this reviewer. They expected a Reject for `MaxFloor`, which icebergs now take, and `FixIcebergsTest` covers. Both still require one for `MinQty` |
 | `LostShardTest.aRebuildDoesNotGoBackBehindAGapInTheFundsLog` | Not yet reviewed. It gains the case in which no member knows of the gap, which replaces that known issue's script. The funds cache is smaller, so that the archive is really read |
+| `QuoteSeedsTest`, `StopSeedsTest`, `TriggerSeedsTest`, `AuctionSeedsTest`, `TermsSeedsTest`; `Rivals`, `TwoSites` | Not yet reviewed. Their common lines moved to `Seeds` and `Waits`, with the same seeds, limits and checks |
+| `EndedHistoryTest`, `BrokerTest`, `ConsoleTroubleTest` | Not yet reviewed. The first two share a fixture and a helper. The last expects `degraded` where the page said `sick` |

@@ -17,7 +17,7 @@
     </dependency>
     <dependency>
       <groupId>exchange.kestrel</groupId>
-      <artifactId>kestrel-witness</artifactId>
+      <artifactId>kestrel-observer</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>

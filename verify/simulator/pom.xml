@@ -31,7 +31,7 @@
     </dependency>
     <dependency>
       <groupId>exchange.kestrel</groupId>
-      <artifactId>kestrel-witness</artifactId>
+      <artifactId>kestrel-observer</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>

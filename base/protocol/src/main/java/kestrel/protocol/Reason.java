@@ -2,7 +2,11 @@ package kestrel.protocol;
 
 import java.util.List;
 
-/** Why a request was not accepted. Ordinals are stored codes, so new reasons go before {@link #OTHER_REFUSAL}. */
+/**
+ * Why a request was not accepted. A <em>rejection</em> is final, and a <em>refusal</em> may be sent again. Neither has any
+ * effect, and the code says <em>denied</em> for either. Ordinals are stored codes, so new reasons go before
+ * {@link #OTHER_REFUSAL}.
+ */
 public enum Reason {
     SHARD_RECOVERING(true),
     OVERLOADED(true),

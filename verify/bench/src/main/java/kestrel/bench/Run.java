@@ -31,15 +31,15 @@ import kestrel.client.ClientException;
 import kestrel.client.ClientOptions;
 import kestrel.cluster.CommandException;
 import kestrel.cluster.Progress;
+import kestrel.observer.ClientRecorder;
+import kestrel.observer.Closing;
+import kestrel.observer.Terms;
 import kestrel.protocol.Listing;
 import kestrel.protocol.OrderState;
 import kestrel.protocol.Side;
 import kestrel.protocol.funds.OpenOrder;
 import kestrel.runtime.Futures;
 import kestrel.runtime.Wait;
-import kestrel.witness.ClientRecorder;
-import kestrel.witness.Closing;
-import kestrel.witness.Terms;
 import org.jspecify.annotations.Nullable;
 
 /** One run of checked traffic on a cluster: {@link #start}, a time of waiting or faults, then {@link #finish}. */

@@ -9,11 +9,11 @@ import java.util.random.RandomGenerator;
 import kestrel.client.Client;
 import kestrel.client.Event;
 import kestrel.client.Report;
+import kestrel.observer.Statements;
 import kestrel.protocol.Action;
 import kestrel.protocol.Request;
 import kestrel.protocol.RequestOptions;
 import kestrel.protocol.SelfTrade;
-import kestrel.witness.Statements;
 
 /** Adds options to one trader's requests, and mixes in mass cancels and repeats. */
 final class ControlMix {

@@ -39,31 +39,31 @@ final class DegradationInjector {
         random = new SplittableRandom(seed ^ 0x51C4).split();
     }
 
-    /** In one storm of four, two illnesses come and go. */
+    /** In one storm of four, two degradations come and go. */
     void joinStorm() {
         for (int left = random.nextInt(4) == 0 ? 2 : 0; left > 0; left--) {
             long fromNanos = random.nextLong(scenario.storm().toNanos());
             long forNanos = random.nextLong(scenario.storm().toNanos() - fromNanos);
             world.after(fromNanos, () -> {
-                Runnable cure = Dice.pick(random, IN_STORMS).inflict(world, cluster, patient());
+                Runnable cure = Dice.pick(random, IN_STORMS).inflict(world, cluster, victim());
                 world.after(forNanos, cure);
             });
         }
     }
 
-    /** In every other run, one machine of the recovered cluster stays ill until the service is good again. */
+    /** In every other run, one machine of the recovered cluster stays degraded until the service is good again. */
     void maybeRequireProgress(BiConsumer<String, BooleanSupplier> await) {
         if (random.nextBoolean()) {
             return;
         }
-        await.accept("good service before any illness", goodService());
-        DegradationKind illness = Dice.pick(random, List.of(DegradationKind.values()));
-        Machine patient = patient();
-        String during = " while " + patient + " has " + Words.of(illness);
-        Runnable cure = illness.inflict(world, cluster, patient);
+        await.accept("good service before any degradation", goodService());
+        DegradationKind kind = Dice.pick(random, List.of(DegradationKind.values()));
+        Machine victim = victim();
+        String during = " while " + victim + " has " + Words.of(kind);
+        Runnable cure = kind.inflict(world, cluster, victim);
         world.runFor(Duration.ofSeconds(1));
-        if (patient.isFunds() && isSureToShow(illness)) {
-            await.accept("another leader" + during, () -> !patient.leads());
+        if (victim.isFunds() && isSureToShow(kind)) {
+            await.accept("another leader" + during, () -> !victim.leads());
         }
         await.accept("good service" + during, goodService());
         cure.run();
@@ -71,9 +71,9 @@ final class DegradationInjector {
     }
 
     /** At the simulator's low rates a narrow link may be enough. With no reserve, a disk is never short. */
-    private boolean isSureToShow(DegradationKind illness) {
-        return illness != DegradationKind.NARROW_LINK
-                && (illness != DegradationKind.FULL_DISK || scenario.tuning().get(Setting.DISK_RESERVE_BYTES) > 0);
+    private boolean isSureToShow(DegradationKind kind) {
+        return kind != DegradationKind.NARROW_LINK
+                && (kind != DegradationKind.FULL_DISK || scenario.tuning().get(Setting.DISK_RESERVE_BYTES) > 0);
     }
 
     /** Holds once a run of requests have been accepted and matched, with none refused for a fault in between. */
@@ -95,7 +95,7 @@ final class DegradationInjector {
         };
     }
 
-    private Machine patient() {
+    private Machine victim() {
         List<Machine> candidates = new ArrayList<>(cluster.machines);
         if (random.nextBoolean() && candidates.stream().anyMatch(Machine::leads)) {
             candidates.removeIf(machine -> !machine.leads());

@@ -25,21 +25,21 @@ enum DegradationKind {
     private static final long LAST_FREE_BYTES = 512 << 10;
 
     /** Returns what ends it. */
-    Runnable inflict(World world, Cluster cluster, Machine patient) {
+    Runnable inflict(World world, Cluster cluster, Machine victim) {
         SimNetwork network = world.network();
         List<Machine> cutFrom = cluster.machines.stream()
-                .filter(other -> !other.equals(patient) && cuts(other.process.role()))
+                .filter(other -> !other.equals(victim) && cuts(other.process.role()))
                 .toList();
-        world.note(patient.name(), "* falls ill: " + this);
-        cutFrom.forEach(other -> network.cutBothWays(patient.host, other.host));
-        set(network, patient, true);
+        world.note(victim.name(), "* falls ill: " + this);
+        cutFrom.forEach(other -> network.cutBothWays(victim.host, other.host));
+        set(network, victim, true);
         return () -> {
-            world.note(patient.name(), "* is cured of " + this);
+            world.note(victim.name(), "* is cured of " + this);
             for (Machine other : cutFrom) {
-                network.heal(patient.host, other.host);
-                network.heal(other.host, patient.host);
+                network.heal(victim.host, other.host);
+                network.heal(other.host, victim.host);
             }
-            set(network, patient, false);
+            set(network, victim, false);
         };
     }
 
@@ -47,16 +47,16 @@ enum DegradationKind {
         return role == Role.GATEWAY ? this == CUT_FROM_GATEWAYS : role != Role.FUNDS && this == CUT_FROM_MATCHING;
     }
 
-    private void set(SimNetwork network, Machine patient, boolean ill) {
+    private void set(SimNetwork network, Machine victim, boolean ill) {
         switch (this) {
-            case SLOW_LINK -> network.impair(patient.host, ill ? DELAY : Duration.ZERO, 0);
-            case NARROW_LINK -> network.impair(patient.host, Duration.ZERO, ill ? NARROW_BYTES_PER_SECOND : 0);
+            case SLOW_LINK -> network.impair(victim.host, ill ? DELAY : Duration.ZERO, 0);
+            case NARROW_LINK -> network.impair(victim.host, Duration.ZERO, ill ? NARROW_BYTES_PER_SECOND : 0);
             case SLOW_DISK -> {
-                patient.host.disk().syncTakesUpTo(ill ? SLOW_CALL : Storm.USUAL_SYNC);
-                patient.host.disk().writeTakes(ill ? SLOW_CALL : Duration.ZERO);
+                victim.host.disk().syncTakesUpTo(ill ? SLOW_CALL : Storm.USUAL_SYNC);
+                victim.host.disk().writeTakes(ill ? SLOW_CALL : Duration.ZERO);
             }
-            case BUSY_PROCESSORS -> patient.host.starve(ill ? STARVED_SHARE : 0);
-            case FULL_DISK -> patient.host.disk().leaveFree(ill ? LAST_FREE_BYTES : Long.MAX_VALUE);
+            case BUSY_PROCESSORS -> victim.host.starve(ill ? STARVED_SHARE : 0);
+            case FULL_DISK -> victim.host.disk().leaveFree(ill ? LAST_FREE_BYTES : Long.MAX_VALUE);
             case CUT_FROM_GATEWAYS, CUT_FROM_MATCHING -> {}
         }
     }

@@ -13,6 +13,8 @@ import kestrel.client.Client;
 import kestrel.client.Event;
 import kestrel.client.Report;
 import kestrel.client.TransferBatch;
+import kestrel.observer.ClientRecorder;
+import kestrel.observer.Terms;
 import kestrel.platform.RarePath;
 import kestrel.protocol.Listing;
 import kestrel.protocol.Pair;
@@ -26,8 +28,6 @@ import kestrel.protocol.operate.SetHalted;
 import kestrel.protocol.operate.SetPairState;
 import kestrel.simworld.Host;
 import kestrel.simworld.World;
-import kestrel.witness.ClientRecorder;
-import kestrel.witness.Terms;
 
 /**
  * Records everything that a simulated run's clients send and get back, and feeds it to the independent checker, which
@@ -40,7 +40,7 @@ final class Evidence {
     private final boolean tracesClients;
     private final DirectChecker checker;
     private final History history;
-    private final ClientRecorder witness;
+    private final ClientRecorder recorder;
     /** By account and id. */
     private final Map<List<Long>, Long> firstSentNanos = new HashMap<>();
 
@@ -68,9 +68,9 @@ final class Evidence {
         Listing listing = blueprint.listing();
         checker = new DirectChecker(Terms.pairs(listing), blueprint.tradesPerEntry());
         history = checker.newHistory();
-        witness = new ClientRecorder(history, listing.pairs().size());
+        recorder = new ClientRecorder(history, listing.pairs().size());
         partitions = listing.partitions();
-        witness.allowStaleIf(this::mayBeStale);
+        recorder.allowStaleIf(this::mayBeStale);
     }
 
     void allowOldRules() {
@@ -82,12 +82,12 @@ final class Evidence {
     }
 
     long transferring() {
-        return witness.transferring();
+        return recorder.transferring();
     }
 
     void transferred(long token, List<Call.Transfers.Row> rows, TransferBatch.Result result) {
         if (complete) {
-            witness.transferred(token, rows, result);
+            recorder.transferred(token, rows, result);
         }
     }
 
@@ -100,13 +100,13 @@ final class Evidence {
 
     void timerStarted(long account) {
         if (complete) {
-            witness.timerStarted(account);
+            recorder.timerStarted(account);
         }
     }
 
     void timerLapsed(long account) {
         if (complete) {
-            witness.timerLapsed(account);
+            recorder.timerLapsed(account);
         }
     }
 
@@ -116,7 +116,7 @@ final class Evidence {
         }
         if (complete) {
             firstSentNanos.putIfAbsent(List.of(request.account, request.clientOrderId), world.nanos());
-            witness.sent(request);
+            recorder.sent(request);
         }
     }
 
@@ -143,13 +143,13 @@ final class Evidence {
 
     void judge(Report report) {
         if (complete) {
-            witness.heard(report);
+            recorder.heard(report);
         }
     }
 
     void judge(Notice notice) {
         if (complete) {
-            witness.heard(notice);
+            recorder.heard(notice);
         }
     }
 
@@ -175,28 +175,28 @@ final class Evidence {
     void operating(Operation operation) {
         noteRestriction(operation, Long.MAX_VALUE);
         if (complete) {
-            witness.operating(operation);
+            recorder.operating(operation);
         }
     }
 
     void relisting(int pair, int nextId, Pair terms) {
         if (complete) {
-            witness.relisting(pair, nextId, terms);
+            recorder.relisting(pair, nextId, terms);
         }
     }
 
     void operated(Operation operation) {
         noteRestriction(operation, world.nanos());
         if (complete) {
-            witness.operated(operation);
+            recorder.operated(operation);
         }
     }
 
-    /** A read may time out or be cut short by a restart, which the witness records. */
+    /** A read may time out or be cut short by a restart, which is recorded too. */
     void read(Client client, long account) {
         if (complete) {
             openReads++;
-            var _ = witness.read(client, account).whenComplete((_, _) -> openReads--);
+            var _ = recorder.read(client, account).whenComplete((_, _) -> openReads--);
         }
     }
 

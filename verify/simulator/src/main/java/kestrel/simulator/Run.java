@@ -17,6 +17,7 @@ import kestrel.client.Client;
 import kestrel.client.Markets;
 import kestrel.fix.SessionQuotas;
 import kestrel.log.Cursor;
+import kestrel.observer.Closing;
 import kestrel.pipeline.spec.ClusterSpec;
 import kestrel.pipeline.spec.ServiceNames;
 import kestrel.pipeline.spec.Setting;
@@ -29,7 +30,6 @@ import kestrel.protocol.funds.OpenOrder;
 import kestrel.protocol.operate.Operation;
 import kestrel.protocol.operate.ReverseTrade;
 import kestrel.simworld.World;
-import kestrel.witness.Closing;
 import org.jspecify.annotations.Nullable;
 
 /** One seed's story: trading through a storm, recovery, cancelling everything, and the final reckoning. */
@@ -500,7 +500,7 @@ public final class Run {
         }
     }
 
-    /** False if the twin is replaced before it answers, as one may be that was ill. Its successor must then answer. */
+    /** False if the twin is replaced before it answers, as one may be that was degraded. Its successor must then answer. */
     private boolean checkStatement(String twin, LedgerReconciliation reckoning) {
         long account = random.nextLong(scenario.accounts() + 1);
         Statement statement = new Statement(cluster, twin, account, reckoning.middleStamp(), reckoning.lastStamp());

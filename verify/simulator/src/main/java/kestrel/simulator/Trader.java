@@ -17,6 +17,7 @@ import kestrel.client.Event;
 import kestrel.client.Gap;
 import kestrel.client.Report;
 import kestrel.client.ReportListener;
+import kestrel.observer.Statements;
 import kestrel.platform.Agent;
 import kestrel.platform.Platform;
 import kestrel.protocol.Ladder;
@@ -27,7 +28,6 @@ import kestrel.protocol.client.ReportCursor;
 import kestrel.protocol.funds.OpenOrder;
 import kestrel.simworld.Host;
 import kestrel.simworld.World;
-import kestrel.witness.Statements;
 import org.jspecify.annotations.Nullable;
 
 /** A firm that trades some accounts through one gateway, and reads their balances through the other. */

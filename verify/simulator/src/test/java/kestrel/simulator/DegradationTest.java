@@ -29,7 +29,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** A trading cluster with the usual timeouts, whose machines fall ill and stay so. Times are simulated. */
+/** A trading cluster with the usual timeouts, whose machines become degraded and stay so. Times are simulated. */
 @Tag("slow")
 class DegradationTest {
     private static final Duration CURE = Duration.ofSeconds(2);
@@ -44,10 +44,10 @@ class DegradationTest {
         "BUSY_PROCESSORS, BUSY_PROCESSORS",
         "FULL_DISK, FULL_DISK"
     })
-    void aDegradedLeaderHandsOverOnceAndSaysWhy(DegradationKind illness, Degradation cause) {
+    void aDegradedLeaderHandsOverOnceAndSaysWhy(DegradationKind kind, Degradation cause) {
         Floor floor = new Floor(1);
         Machine leader = floor.leader();
-        Runnable cure = floor.inflict(illness, leader);
+        Runnable cure = floor.inflict(kind, leader);
 
         floor.within(CURE, () -> floor.members().stream().anyMatch(other -> other.leads() && !other.equals(leader)));
         assertThat(leader.degradation()).isEqualTo(cause);
@@ -66,11 +66,11 @@ class DegradationTest {
     @EnumSource(names = {"FUNDS", "MATCHING", "SETTLEMENT", "SPARE"})
     void oneFullDiskRefusesNothing(Role role) {
         Floor floor = new Floor(1);
-        Machine patient = floor.firstOf(role);
-        floor.inflict(DegradationKind.FULL_DISK, patient);
+        Machine victim = floor.firstOf(role);
+        floor.inflict(DegradationKind.FULL_DISK, victim);
         floor.pass(2);
 
-        assertThat(patient.degradation()).isEqualTo(Degradation.FULL_DISK);
+        assertThat(victim.degradation()).isEqualTo(Degradation.FULL_DISK);
         floor.requireGoodService();
         assertThat(floor.evidence.faultRefusals()).isZero();
     }
@@ -137,14 +137,14 @@ class DegradationTest {
 
     @ParameterizedTest
     @EnumSource(names = {"SLOW_LINK", "SLOW_DISK", "FULL_DISK"})
-    void twinsLeaveAProcessThatStaysDegraded(DegradationKind illness) {
+    void twinsLeaveAProcessThatStaysDegraded(DegradationKind kind) {
         Floor floor = new Floor(1);
-        Machine patient = floor.firstOf(Role.MATCHING);
-        floor.inflict(illness, patient);
+        Machine victim = floor.firstOf(Role.MATCHING);
+        floor.inflict(kind, victim);
         floor.within(
                 Floor.REPLACING.multipliedBy(2),
                 () -> floor.cluster.copies().stream()
-                        .noneMatch(copy -> copy.machine().equals(patient)));
+                        .noneMatch(copy -> copy.machine().equals(victim)));
 
         assertThat(floor.handOvers()).isZero();
         assertThat(floor.evidence.faultRefusals()).isZero();
@@ -224,13 +224,13 @@ class DegradationTest {
         Floor floor = new Floor(1);
         floor.firstOf(Role.FUNDS).stop(false, Duration.ofSeconds(8));
         floor.pass(5);
-        Machine patient = floor.runningMember(leads);
-        floor.inflict(DegradationKind.NARROW_LINK, patient);
+        Machine victim = floor.runningMember(leads);
+        floor.inflict(DegradationKind.NARROW_LINK, victim);
         floor.pass(3);
 
         floor.within(CURE, () -> floor.world.rarePaths().containsKey(RarePath.MEMBER_MARKED_IN));
         floor.pass(CURE.toSeconds());
-        assertThat(floor.leader()).isNotEqualTo(patient);
+        assertThat(floor.leader()).isNotEqualTo(victim);
         floor.requireGoodService();
     }
 
@@ -240,12 +240,12 @@ class DegradationTest {
         Floor floor = new Floor(1);
         floor.firstOf(Role.FUNDS).destroy();
         floor.pass(5);
-        Machine patient = floor.runningMember(leads);
-        floor.inflict(DegradationKind.NARROW_LINK, patient);
+        Machine victim = floor.runningMember(leads);
+        floor.inflict(DegradationKind.NARROW_LINK, victim);
         floor.pass(5);
 
         Machine leader = floor.leader();
-        assertThat(leader).isNotEqualTo(patient);
+        assertThat(leader).isNotEqualTo(victim);
         for (int second = 0; second < 10; second++) {
             long finished = floor.evidence.finishedRequests();
             floor.pass(1);
@@ -303,15 +303,15 @@ class DegradationTest {
     @Test
     void aFlappingLeaderIsReplacedOnce() {
         Floor floor = new Floor(1);
-        Machine patient = floor.leader();
+        Machine victim = floor.leader();
         for (int flap = 0; flap < 20; flap++) {
-            Runnable cure = floor.inflict(DegradationKind.SLOW_LINK, patient);
+            Runnable cure = floor.inflict(DegradationKind.SLOW_LINK, victim);
             floor.world.runFor(Duration.ofMillis(300));
             cure.run();
             floor.world.runFor(Duration.ofMillis(300));
         }
 
-        assertThat(patient.leads()).isFalse();
+        assertThat(victim.leads()).isFalse();
         assertThat(floor.handOvers()).isEqualTo(1);
     }
 

@@ -55,8 +55,8 @@ final class Floor {
         pass(1);
     }
 
-    Runnable inflict(DegradationKind illness, Machine patient) {
-        return illness.inflict(world, cluster, patient);
+    Runnable inflict(DegradationKind kind, Machine victim) {
+        return kind.inflict(world, cluster, victim);
     }
 
     List<Machine> members() {

@@ -53,14 +53,14 @@ class SteadinessTest {
 
     @Test
     void anUnsteadyLeaderDoesNotYieldToAFollowerThatWasLatelyDegraded() {
-        Machine patient = followers.getFirst();
-        Runnable cure = floor.inflict(DegradationKind.SLOW_DISK, patient);
-        floor.within(Duration.ofSeconds(5), () -> patient.degradation() != null);
+        Machine victim = followers.getFirst();
+        Runnable cure = floor.inflict(DegradationKind.SLOW_DISK, victim);
+        floor.within(Duration.ofSeconds(5), () -> victim.degradation() != null);
         cure.run();
 
         stall(() -> List.of(first, followers.getLast()), 14);
 
-        assertThat(patient.degradation()).isNull();
+        assertThat(victim.degradation()).isNull();
         assertThat(floor.elections()).isEqualTo(electionsBefore);
     }
 

@@ -148,10 +148,10 @@ public final class Chaos {
                 all.put(word(fault) + "-" + word(victim), new InTurn(fault, List.of(victim)));
             }
         }
-        for (DegradationKind illness : DegradationKind.values()) {
-            all.put(word(illness), new DegradedMachine(illness, illness.patients()));
-            for (FaultTarget patient : illness.patients()) {
-                all.put(word(illness) + "-" + word(patient), new DegradedMachine(illness, List.of(patient)));
+        for (DegradationKind kind : DegradationKind.values()) {
+            all.put(word(kind), new DegradedMachine(kind, kind.victims()));
+            for (FaultTarget victim : kind.victims()) {
+                all.put(word(kind) + "-" + word(victim), new DegradedMachine(kind, List.of(victim)));
             }
         }
         for (Complication complication : Complication.values()) {

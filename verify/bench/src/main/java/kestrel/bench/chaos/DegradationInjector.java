@@ -21,9 +21,9 @@ final class DegradationInjector {
         this.stage = stage;
     }
 
-    void inflict(DegradationKind illness, String patient) {
-        inflict(illness.injectedFaults(stage, patient));
-        stage.injected(Words.of(illness).replace('_', ' ') + " on " + patient);
+    void inflict(DegradationKind kind, String victim) {
+        inflict(kind.injectedFaults(stage, victim));
+        stage.injected(Words.of(kind).replace('_', ' ') + " on " + victim);
     }
 
     void inflict(Map<String, InjectedFault> injectedFaults) {
@@ -32,16 +32,16 @@ final class DegradationInjector {
     }
 
     /** Its own notes are the proof, since a process with a narrow link may be too slow to give its status. */
-    void awaitPassedOver(String patient, Degradation cause, int notesFrom) {
+    void awaitPassedOver(String victim, Degradation cause, int notesFrom) {
         stage.expect(
-                patient + " to be found degraded, with " + Words.of(cause),
-                () -> stage.target.output(patient).indexOf(cause.describe(), notesFrom) >= 0);
+                victim + " to be found degraded, with " + Words.of(cause),
+                () -> stage.target.output(victim).indexOf(cause.describe(), notesFrom) >= 0);
     }
 
-    void awaitOtherLeader(List<String> patients) {
-        int partition = stage.target.folder().member(patients.getFirst()).partition();
+    void awaitOtherLeader(List<String> victims) {
+        int partition = stage.target.folder().member(victims.getFirst()).partition();
         List<String> others = stage.target.folder().spec().members(partition).stream()
-                .filter(member -> !patients.contains(member))
+                .filter(member -> !victims.contains(member))
                 .toList();
         stage.expect(
                 "one of " + others + " to lead",
@@ -63,11 +63,11 @@ final class DegradationInjector {
         faulty.clear();
     }
 
-    void cure(List<String> patients) {
+    void cure(List<String> victims) {
         relent();
         stage.awaitHealthy();
         stage.expect(
-                patients + " to be well again",
-                () -> patients.stream().allMatch(name -> stage.answer(name).degradation() == null));
+                victims + " to be well again",
+                () -> victims.stream().allMatch(name -> stage.answer(name).degradation() == null));
     }
 }

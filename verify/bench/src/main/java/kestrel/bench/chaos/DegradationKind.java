@@ -30,7 +30,7 @@ enum DegradationKind {
     }
 
     /** Those that it is sure to make degraded. */
-    List<FaultTarget> patients() {
+    List<FaultTarget> victims() {
         return switch (this) {
             case CUT_FROM_GATEWAYS, CUT_FROM_MATCHING, NARROW_LINK -> List.of(FaultTarget.FUNDS_LEADER);
             case SLOW_DISK -> List.of(FaultTarget.FUNDS_LEADER, FaultTarget.FUNDS_FOLLOWER);
@@ -46,23 +46,23 @@ enum DegradationKind {
         };
     }
 
-    /** What each process must act out. A cut is made by those who dial the patient. */
-    Map<String, InjectedFault> injectedFaults(Stage stage, String patient) {
+    /** What each process must act out. A cut is made by those who dial the victim. */
+    Map<String, InjectedFault> injectedFaults(Stage stage, String victim) {
         long rate = stage.run.rate();
         return switch (this) {
-            case CUT_FROM_GATEWAYS -> cut(stage, Role.GATEWAY, patient);
-            case CUT_FROM_MATCHING -> cut(stage, Role.MATCHING, patient);
-            case SLOW_DISK -> Map.of(patient, InjectedFault.disk(Math.ceilDiv((4 << 20) * rate, FULL_RATE), 0));
-            case STALLING_DISK -> Map.of(patient, InjectedFault.disk(0, 20));
-            case FULL_DISK -> Map.of(patient, InjectedFault.fullDisk());
-            case SLOW_LINK -> Map.of(patient, InjectedFault.link(50, 0));
+            case CUT_FROM_GATEWAYS -> cut(stage, Role.GATEWAY, victim);
+            case CUT_FROM_MATCHING -> cut(stage, Role.MATCHING, victim);
+            case SLOW_DISK -> Map.of(victim, InjectedFault.disk(Math.ceilDiv((4 << 20) * rate, FULL_RATE), 0));
+            case STALLING_DISK -> Map.of(victim, InjectedFault.disk(0, 20));
+            case FULL_DISK -> Map.of(victim, InjectedFault.fullDisk());
+            case SLOW_LINK -> Map.of(victim, InjectedFault.link(50, 0));
             case NARROW_LINK ->
-                Map.of(patient, InjectedFault.link(0, 12_500_000 * Math.max(rate, FULL_RATE / 100) / FULL_RATE));
+                Map.of(victim, InjectedFault.link(0, 12_500_000 * Math.max(rate, FULL_RATE / 100) / FULL_RATE));
         };
     }
 
-    private static Map<String, InjectedFault> cut(Stage stage, Role from, String patient) {
+    private static Map<String, InjectedFault> cut(Stage stage, Role from, String victim) {
         return stage.processes(from).stream()
-                .collect(Collectors.toMap(name -> name, _ -> InjectedFault.cut(List.of(patient))));
+                .collect(Collectors.toMap(name -> name, _ -> InjectedFault.cut(List.of(victim))));
     }
 }

@@ -17,12 +17,12 @@ import kestrel.checker.spread.Share;
 import kestrel.cluster.ClusterFolder;
 import kestrel.cluster.CommandException;
 import kestrel.cluster.Progress;
+import kestrel.observer.Terms;
 import kestrel.platform.Address;
 import kestrel.protocol.Decoder;
 import kestrel.protocol.Encoder;
 import kestrel.protocol.Listing;
 import kestrel.protocol.MalformedException;
-import kestrel.witness.Terms;
 import org.jspecify.annotations.Nullable;
 
 /** One machine's share of a run's check. It takes its streams on a free port. */

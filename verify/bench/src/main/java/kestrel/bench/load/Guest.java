@@ -16,6 +16,7 @@ import kestrel.client.Event;
 import kestrel.client.Report;
 import kestrel.client.ReportListener;
 import kestrel.client.TransferBatch;
+import kestrel.observer.ClientRecorder;
 import kestrel.platform.Agent;
 import kestrel.protocol.Request;
 import kestrel.protocol.Words;
@@ -24,7 +25,6 @@ import kestrel.protocol.funds.Call.Transfers.Row;
 import kestrel.protocol.operate.Operation;
 import kestrel.runtime.EventLoop;
 import kestrel.runtime.LoopThread;
-import kestrel.witness.ClientRecorder;
 
 /**
  * An extra client, with a key and a thread of its own, through which a scenario sends scripted requests and operators'
@@ -61,11 +61,11 @@ public final class Guest implements AutoCloseable {
 
         @Override
         public void onNotice(Notice notice) {
-            origin.renumber(notice, witness::heard);
+            origin.renumber(notice, recorder::heard);
         }
     }
 
-    private final ClientRecorder witness;
+    private final ClientRecorder recorder;
     private final Origin origin;
     private final LoopThread thread;
     private final Client client;
@@ -77,8 +77,8 @@ public final class Guest implements AutoCloseable {
     private volatile long reports;
     private volatile long fills;
 
-    public Guest(ClientOptions options, ClientRecorder witness, Origin origin) {
-        this.witness = witness;
+    public Guest(ClientOptions options, ClientRecorder recorder, Origin origin) {
+        this.recorder = recorder;
         this.origin = origin;
         CompletableFuture<Client> made = new CompletableFuture<>();
         thread = LoopThread.start("guest", EventLoop.Options.defaults(), loop -> {
@@ -110,20 +110,20 @@ public final class Guest implements AutoCloseable {
     }
 
     public CompletableFuture<?> readBalances(long account) {
-        return call(_ -> witness.read(client, account));
+        return call(_ -> recorder.read(client, account));
     }
 
     public CompletableFuture<?> deposit(List<Row> rows) {
         return call(_ -> {
-            long token = witness.transferring();
+            long token = recorder.transferring();
             return client.transfer(new TransferBatch("guest-" + UUID.randomUUID(), rows), _ -> {})
-                    .thenAccept(result -> witness.transferred(token, rows, result));
+                    .thenAccept(result -> recorder.transferred(token, rows, result));
         });
     }
 
     public CompletableFuture<?> operate(Operation operation) {
         return call(_ -> {
-            witness.operating(operation);
+            recorder.operating(operation);
             return client.operate(operation);
         });
     }
@@ -173,7 +173,7 @@ public final class Guest implements AutoCloseable {
         if (!own.offer(request, errand.tag)) {
             return false;
         }
-        witness.sent(request);
+        recorder.sent(request);
         lastId++;
         errand.sent++;
         return true;
@@ -182,7 +182,7 @@ public final class Guest implements AutoCloseable {
     @SuppressWarnings("NonAtomicVolatileUpdate") // Only this thread writes it.
     private void onReport(Report report) {
         origin.renumber(report);
-        witness.heard(report);
+        recorder.heard(report);
         reports++;
         fills += report.event == Event.FILL ? 1 : 0;
         removed += report.removal == null ? 0 : 1;

@@ -26,12 +26,12 @@ import kestrel.client.ClientOptions;
 import kestrel.client.Report;
 import kestrel.cluster.CommandException;
 import kestrel.cluster.Credential;
+import kestrel.observer.ClientRecorder;
 import kestrel.protocol.funds.OpenOrder;
 import kestrel.runtime.EventLoop;
 import kestrel.runtime.HostTuner;
 import kestrel.runtime.LoopThread;
 import kestrel.runtime.OpenFiles;
-import kestrel.witness.ClientRecorder;
 
 /** The sending threads, as seen from the thread that directs a run. Every method throws if a sender has failed. */
 public final class Load implements Generators {

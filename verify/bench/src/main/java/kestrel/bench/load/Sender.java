@@ -16,12 +16,12 @@ import kestrel.bench.workload.Traffic;
 import kestrel.client.Event;
 import kestrel.client.Report;
 import kestrel.client.ReportListener;
+import kestrel.observer.ClientRecorder;
 import kestrel.platform.Agent;
 import kestrel.protocol.Action;
 import kestrel.protocol.Request;
 import kestrel.protocol.client.Notice;
 import kestrel.runtime.EventLoop;
-import kestrel.witness.ClientRecorder;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -58,7 +58,7 @@ final class Sender implements Agent, ReportListener {
     /** By client order id, wrapped: whether a cancel for that order has been sent. */
     private final long[] cancelled = new long[CANCEL_MEMORY / Long.SIZE];
 
-    private @Nullable ClientRecorder witness;
+    private @Nullable ClientRecorder recorder;
     private @Nullable SampledRequests journeys;
     private @Nullable List<Report> kept;
     private long messageFlight;
@@ -95,7 +95,7 @@ final class Sender implements Agent, ReportListener {
 
     /** Until this is called, events only move the origin. */
     void recordInto(ClientRecorder newWitness) {
-        witness = newWitness;
+        recorder = newWitness;
         newWitness.allowStaleIf(report -> report.own
                 && connections.elsewhere(report.account).markets().listing().partitions() > 1
                 && System.nanoTime() - Flight.intendedNanos(report.tag) >= ClientRecorder.LATE_NANOS);
@@ -258,8 +258,8 @@ final class Sender implements Agent, ReportListener {
 
     /** The record comes first, since an API's client may write to its socket as soon as it is offered a request. */
     private void offerOrBlock(long flight, boolean isRetry) {
-        if (witness != null) {
-            record(witness, message.request, isRetry);
+        if (recorder != null) {
+            record(recorder, message.request, isRetry);
         }
         messageFlight = flight;
         offer();
@@ -290,9 +290,9 @@ final class Sender implements Agent, ReportListener {
     }
 
     private void read(ApiClient client, long account, String kind, long intendedNanos) {
-        if (witness != null) {
+        if (recorder != null) {
             reads++;
-            var _ = witness.read(account, () -> client.balances(account)).whenComplete((_, failure) -> {
+            var _ = recorder.read(account, () -> client.balances(account)).whenComplete((_, failure) -> {
                 reads--;
                 failedReads += failure == null ? 0 : 1;
                 meter.read(kind, intendedNanos, System.nanoTime());
@@ -302,8 +302,8 @@ final class Sender implements Agent, ReportListener {
 
     @Override
     public void onNotice(Notice notice) {
-        if (witness != null) {
-            origin.renumber(notice, witness::heard);
+        if (recorder != null) {
+            origin.renumber(notice, recorder::heard);
         }
     }
 
@@ -320,11 +320,11 @@ final class Sender implements Agent, ReportListener {
         if (kept != null) {
             kept.add(report.copy());
         }
-        if (witness == null) {
+        if (recorder == null) {
             origin.include(report);
         } else {
             origin.renumber(report);
-            witness.heard(report);
+            recorder.heard(report);
         }
         if (report.own) {
             onOwn(report, report.tag, nowNanos);

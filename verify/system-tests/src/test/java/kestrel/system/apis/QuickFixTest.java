@@ -34,12 +34,12 @@ import kestrel.client.Event;
 import kestrel.client.Markets;
 import kestrel.client.Report;
 import kestrel.cluster.ProcessState;
+import kestrel.observer.ClientRecorder;
+import kestrel.observer.Closing;
+import kestrel.observer.Terms;
 import kestrel.protocol.Request;
 import kestrel.protocol.Side;
 import kestrel.protocol.TimeInForce;
-import kestrel.witness.ClientRecorder;
-import kestrel.witness.Closing;
-import kestrel.witness.Terms;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -63,7 +63,7 @@ class QuickFixTest extends ApplicationAdapter {
     private final Markets markets = venue.operator().markets();
     private final DirectChecker checker = new DirectChecker(Terms.pairs(markets.listing()));
     private final History history = checker.newHistory();
-    private final ClientRecorder witness =
+    private final ClientRecorder recorder =
             new ClientRecorder(history, markets.listing().pairs().size());
     private final FixReports reports = new FixReports(markets, this::hear);
     private final Random random = new Random(7);
@@ -207,7 +207,7 @@ class QuickFixTest extends ApplicationAdapter {
     }
 
     private void hear(Report report) {
-        witness.heard(report);
+        recorder.heard(report);
         fills += report.event == Event.FILL ? 1 : 0;
         if (report.event != Event.ACCEPTED) {
             withoutResult.remove(report.clientOrderId);
@@ -243,7 +243,7 @@ class QuickFixTest extends ApplicationAdapter {
                         + markets.quantityText(request.pair, lots);
             }
             synchronized (this) {
-                witness.sent(request);
+                recorder.sent(request);
             }
             withoutResult.add(lastId);
             send(

@@ -1,4 +1,4 @@
-package kestrel.witness;
+package kestrel.observer;
 
 import static java.util.Objects.requireNonNull;
 

@@ -7,7 +7,7 @@
     <version>0.7.0-SNAPSHOT</version>
     <relativePath>../../pom.xml</relativePath>
   </parent>
-  <artifactId>kestrel-witness</artifactId>
+  <artifactId>kestrel-observer</artifactId>
   <description>Tells the independent checker what a client sends and gets back.</description>
   <dependencies>
     <dependency>

@@ -1,4 +1,4 @@
-package kestrel.witness;
+package kestrel.observer;
 
 import java.util.ArrayList;
 import java.util.List;

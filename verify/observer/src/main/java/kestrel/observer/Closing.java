@@ -1,4 +1,4 @@
-package kestrel.witness;
+package kestrel.observer;
 
 import java.util.concurrent.CompletableFuture;
 import java.util.function.UnaryOperator;

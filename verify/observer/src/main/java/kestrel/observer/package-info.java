@@ -1,5 +1,5 @@
 /** Tells the independent checker, which shares no type with the venue, what a client sends and gets back. */
 @NullMarked
-package kestrel.witness;
+package kestrel.observer;
 
 import org.jspecify.annotations.NullMarked;

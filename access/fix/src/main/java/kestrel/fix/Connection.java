@@ -17,7 +17,10 @@ import kestrel.fix.wire.Wire;
 import kestrel.protocol.MalformedException;
 import org.jspecify.annotations.Nullable;
 
-/** One socket: its limits, its first message, and the hand-over of the rest to a {@link Session}. */
+/**
+ * One FIX client's TCP connection. It enforces the limits on its input, waits for the Logon, and then hands each
+ * message to a {@link Session}.
+ */
 public final class Connection {
     /** For the Logon, and for the rest of any message that has begun. */
     static final long PATIENCE_NANOS = 5_000_000_000L;

@@ -13,7 +13,10 @@ import kestrel.apis.ApiServers;
 import kestrel.platform.MemoryBudget;
 import org.jspecify.annotations.Nullable;
 
-/** A real socket, and its events. */
+/**
+ * Connects a FIX {@link Connection} to a real Netty socket. The simulator has its own {@link ClientSocket} in its
+ * place.
+ */
 final class NettySocket extends ChannelInboundHandlerAdapter implements ClientSocket {
     /** Closing with input unread resets the socket, which could cost the peer the Logout. */
     private static final long LINGER_MILLIS = 200;

@@ -19,7 +19,10 @@ import kestrel.protocol.Sites;
 import kestrel.protocol.Venue;
 import org.jspecify.annotations.Nullable;
 
-/** A gateway process. It holds nothing that matters: a client that loses it resumes on another. */
+/**
+ * A gateway process: the clients' way in. It forwards their requests to the funds leaders, and sends them their reports
+ * from the shards' logs. It stores nothing, so a client that loses it resumes on another.
+ */
 public final class Gateway implements Agent {
     public static final String MOVED = "the venue has moved to its other site, so this gateway stops";
 

@@ -8,7 +8,11 @@ import kestrel.protocol.client.ReportCursor;
 import kestrel.protocol.payout.WitnessRequest;
 import org.jspecify.annotations.Nullable;
 
-/** What the frame gives a funds leader. The encoders stay the same objects for the whole term. */
+/**
+ * All that a funds leader's state machine may use of the replication around it: the open batch to write to, replies to
+ * gateways, the time, and the cluster's health. The machine so needs no clock, thread or socket of its own. The
+ * encoders stay the same objects for the whole term.
+ */
 public interface LeaderContext {
     long NOT_ORDERED = Long.MAX_VALUE;
 

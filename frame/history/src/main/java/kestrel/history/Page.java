@@ -17,7 +17,8 @@ import kestrel.protocol.ledger.LedgerVisitor;
 import kestrel.protocol.ledger.TradeId;
 
 /**
- * Part of a search's result.
+ * One page of the result of a {@link Search} in the ledger or another log, with the position from which the next page
+ * goes on.
  *
  * @param entries in the log's order. Those of the ledger are cut down to the records that were asked for
  * @param opening by asset, this page's part of a statement's opening balances

@@ -7,7 +7,8 @@ import kestrel.protocol.client.Accounts;
 import kestrel.protocol.operate.RetireBatch;
 
 /**
- * What to look for in a log.
+ * A query of the ledger, a shard's log or a funds log, such as an account's statement or one order's history. It is
+ * answered a {@link Page} at a time.
  *
  * @param owner an account, or for {@link Topic#TRADE} a pair
  * @param id a client order id, or a trade's number

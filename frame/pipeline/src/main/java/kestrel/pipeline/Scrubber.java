@@ -8,7 +8,10 @@ import kestrel.pipeline.spec.Setting;
 import kestrel.platform.Agent;
 import org.jspecify.annotations.Nullable;
 
-/** Reads a log from its start in the background, and has damage and holes repaired. */
+/**
+ * Reads a log from its start in the background and verifies its checksums, so that damage and holes are found and
+ * repaired while another replica still has the entries.
+ */
 final class Scrubber {
     private static final long YIELD_NANOS = 5_000_000_000L;
     private static final long LIST_NANOS = 1_000_000_000;

@@ -14,7 +14,10 @@ import kestrel.log.Snapshots;
 import kestrel.platform.DiskFile;
 import org.jspecify.annotations.Nullable;
 
-/** The files that a service finds when it starts. */
+/**
+ * What a service finds on its disk as it starts: its snapshots, and how far its log goes on from them. Recovery decides
+ * by this whether to open them, or to fetch another replica's snapshot.
+ */
 final class StartupFiles {
     /** The most that a torn write is taken to cost. */
     private static final int TORN_BYTES = 16 * 1024;

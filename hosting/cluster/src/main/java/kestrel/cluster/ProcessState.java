@@ -11,7 +11,8 @@ import kestrel.pipeline.spec.ProcessSpec;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One process, seen from outside.
+ * The state of one process as a command sees it from outside: its process id on this host, if any, and the status that
+ * it answered with, if any.
  *
  * @param pid only for a process that runs on this machine
  * @param shards those that it runs or, if it does not answer, those placed on it

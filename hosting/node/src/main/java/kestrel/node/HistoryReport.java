@@ -9,7 +9,10 @@ import kestrel.protocol.Decoder;
 import kestrel.protocol.Encoder;
 import kestrel.protocol.History;
 
-/** What a process says when it is asked which history the venue is in. */
+/**
+ * A process's answer on which history its data belongs to, and the rule by which the answers of a partition's members
+ * establish the venue's. {@link Provenance} admits a data folder by that.
+ */
 record HistoryReport(Kind kind, long history) {
     static final HistoryReport PENDING = new HistoryReport(Kind.PENDING, History.UNKNOWN);
     static final HistoryReport NONE = new HistoryReport(Kind.NONE, History.UNKNOWN);

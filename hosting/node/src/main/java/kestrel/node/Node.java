@@ -38,7 +38,10 @@ import kestrel.replication.watch.MemberReplacement;
 import kestrel.state.Memory;
 import org.jspecify.annotations.Nullable;
 
-/** One process of a cluster, of any role. */
+/**
+ * One process of a cluster, of any role: it puts together the links to the other processes with a gateway, a funds
+ * member or some twins. It reaches the outside only through its platform, so the simulator runs this same class.
+ */
 public final class Node implements Agent {
     private static final long HAND_OVER_NANOS = 2_000_000_000;
 

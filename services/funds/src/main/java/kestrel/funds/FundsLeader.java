@@ -53,7 +53,11 @@ import kestrel.state.LeaderContext;
 import kestrel.state.Leadership;
 import kestrel.state.RetiredBatches;
 
-/** One term of leadership: hands each input to the part that deals with it. */
+/**
+ * The deciding side of a funds partition, for one term of its leader. It hands each input (clients' requests and calls,
+ * feedback from the shards and the ledger, and the passing of time) to the package for its subject. What those decide
+ * changes the state and goes into the open batch, through the {@link Recorder}.
+ */
 final class FundsLeader implements Leadership {
     private final FundsState state;
     private final LeaderContext context;

@@ -10,7 +10,10 @@ import java.util.stream.IntStream;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
-/** One pair's resting orders in price and time priority. An order is a row of a {@link Table}. */
+/**
+ * The checker's own order book for one pair, in price and time priority. It shares no code with the venue's. An order
+ * is a row of a {@link Table}.
+ */
 final class Book {
     private static final int PRICE = 0;
     private static final int TOTAL = 1;

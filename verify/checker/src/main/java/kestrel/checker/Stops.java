@@ -12,7 +12,9 @@ import java.util.Set;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
-/** One pair's stops: those that wait, and the queue of those that trades have triggered. */
+/**
+ * The checker's model of one pair's stop orders: those that wait, and the queue of those that trades have triggered.
+ */
 final class Stops {
     private record Name(long account, long id) {}
 

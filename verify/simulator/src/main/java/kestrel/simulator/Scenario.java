@@ -12,7 +12,8 @@ import kestrel.pipeline.spec.Setting;
 import kestrel.pipeline.spec.Tuning;
 
 /**
- * The shape of one run, drawn from its seed.
+ * The parameters of one simulated run, drawn from its seed: the cluster's size, the traffic, the settings and the kinds
+ * of fault.
  *
  * @param beyondRepair whether disks go bad without limit, so that the cluster may rightly stay down
  * @param losesMachines whether, after the storm, some machines go for good and the rest restart without them

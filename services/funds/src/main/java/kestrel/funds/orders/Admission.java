@@ -33,7 +33,11 @@ import kestrel.protocol.funds.Envelope;
 import kestrel.state.LeaderContext;
 import org.jspecify.annotations.Nullable;
 
-/** Gives one request its one answer, or says that it must first pass the barrier. */
+/**
+ * The pre-trade check. It decides one order, cancel or replace: accepts it and locks its money, rejects it, or refuses
+ * it for now. If the answer could depend on results that are still on their way from the shards, it says that the
+ * request must first wait at the barrier. {@link FastPath} takes the usual request ahead of this, with the same result.
+ */
 public final class Admission {
     /** An expiry time further back than a year is no late order's, but one in the wrong unit. */
     private static final long LONGEST_PAST_MICROS = 365L * 24 * 3600 * 1_000_000;

@@ -23,7 +23,10 @@ import kestrel.protocol.funds.Reply;
 import kestrel.state.LeaderContext;
 import org.jspecify.annotations.Nullable;
 
-/** Answers the calls with which a trader reconciles and guards one account. */
+/**
+ * Answers a trader's calls about one account: those by which it reconciles its own records with the venue's, and those
+ * that run its cancel-on-disconnect timers.
+ */
 public final class AccountCalls {
     private static final int ROWS_PER_PART = 1024;
 

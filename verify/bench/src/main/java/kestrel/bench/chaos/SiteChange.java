@@ -27,7 +27,7 @@ import kestrel.protocol.client.Accounts;
 import kestrel.protocol.funds.Call.Transfers.Row;
 import kestrel.protocol.operate.SetHalted;
 
-/** Stories in which the venue moves to its standby site. */
+/** Chaos scenarios in which the venue moves to its standby site while traffic runs. */
 enum SiteChange implements Scenario {
     /** Every process of the first site is killed, and the standby is promoted by force. */
     LOSE_SITE {

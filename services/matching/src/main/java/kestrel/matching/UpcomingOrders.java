@@ -159,7 +159,11 @@ final class UpcomingOrders {
             queues++;
             gathered += levels.lots(level);
             level = levels.after(level);
-        } while (level != NONE && gathered < roomLots && (gathered < wantedLots || queues < leastQueues) && queues < QUEUES && levels.rank(level) <= limitRank);
+        } while (level != NONE
+                && gathered < roomLots
+                && (gathered < wantedLots || queues < leastQueues)
+                && queues < QUEUES
+                && levels.rank(level) <= limitRank);
         Arrays.fill(places, 0, queues, 0);
         return queues;
     }

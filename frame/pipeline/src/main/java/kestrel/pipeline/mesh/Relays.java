@@ -1,6 +1,11 @@
 package kestrel.pipeline.mesh;
 
+import static java.util.stream.Collectors.counting;
+import static java.util.stream.Collectors.groupingBy;
+
 import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import kestrel.pipeline.spec.ClusterSpec;
 import kestrel.pipeline.spec.ProcessSpec;
@@ -19,7 +24,7 @@ public final class Relays {
 
     /** The first {@link Setting#RELAYS} spares. */
     public static List<String> of(ClusterSpec spec) {
-        return names(spec, Role.SPARE).limit(spec.tuning().get(Setting.RELAYS)).toList();
+        return relays(spec).map(ProcessSpec::name).toList();
     }
 
     /** As many as make both the relays and their groups few. None while one process can write to all the others. */
@@ -29,7 +34,7 @@ public final class Relays {
 
     /** The usual relay between two processes and its stand-in, or none if they connect directly, as tools do. */
     static List<String> between(ClusterSpec spec, String one, String other) {
-        List<String> relays = of(spec);
+        List<ProcessSpec> relays = relays(spec).toList();
         if (relays.isEmpty() || spec.find(one).isEmpty() || spec.find(other).isEmpty()) {
             return List.of();
         }
@@ -38,14 +43,28 @@ public final class Relays {
         if ((role == Role.MATCHING) == (otherRole == Role.MATCHING) || role == Role.SPARE || otherRole == Role.SPARE) {
             return List.of();
         }
-        // Twins are neighbours in the list, so they share neither relay.
-        int index = names(spec, Role.MATCHING).toList().indexOf(role == Role.MATCHING ? one : other);
-        return List.of(relays.get(index % relays.size()), relays.get((index + relays.size() / 2) % relays.size()));
+        ProcessSpec matching = spec.process(role == Role.MATCHING ? one : other);
+        // A relay in another zone would be lost with that one, just when this process must stand in for its twin there.
+        boolean staysInZone = everyZoneHasTwo(spec, relays);
+        Predicate<ProcessSpec> isNear =
+                process -> !staysInZone || process.zone().equals(matching.zone());
+        List<String> near =
+                relays.stream().filter(isNear).map(ProcessSpec::name).toList();
+        // Twins are in different zones or neighbours in the list, so they share no usual relay.
+        int index = withRole(spec, Role.MATCHING).filter(isNear).toList().indexOf(matching);
+        return List.of(near.get(index % near.size()), near.get((index + near.size() / 2) % near.size()));
     }
 
-    private static Stream<String> names(ClusterSpec spec, Role role) {
-        return spec.processes().stream()
-                .filter(process -> process.role() == role)
-                .map(ProcessSpec::name);
+    private static boolean everyZoneHasTwo(ClusterSpec spec, List<ProcessSpec> relays) {
+        Map<String, Long> byZone = relays.stream().collect(groupingBy(ProcessSpec::zone, counting()));
+        return withRole(spec, Role.MATCHING).allMatch(process -> byZone.getOrDefault(process.zone(), 0L) >= 2);
+    }
+
+    private static Stream<ProcessSpec> relays(ClusterSpec spec) {
+        return withRole(spec, Role.SPARE).limit(spec.tuning().get(Setting.RELAYS));
+    }
+
+    private static Stream<ProcessSpec> withRole(ClusterSpec spec, Role role) {
+        return spec.processes().stream().filter(process -> process.role() == role);
     }
 }

@@ -162,3 +162,4 @@ Each was written before its machines were borrowed.
    One host has no tunnel, no stolen time and no real zones. It takes the eleven and a twelfth for `bench`, and both releases run on the same ones in turn.
 2. **Does a venue of 1,000 machines trade, survive kills and a cut, and pass the replay storm within 15 s, and what grows faster than their number?**
    One host holds a quarter of them, and its storm only shows how 32 cores start 220 JVMs. The scripts are first tried with 1,000 processes on 32 machines, since a mistake on 1,000 costs eight times as much.
+   Before that, 250 namespaces must pass. They overloaded the shared development host, so they take one borrowed machine of 32 cores.

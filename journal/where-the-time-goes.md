@@ -163,3 +163,4 @@ Each was written before its machines were borrowed.
 2. **Does a venue of 1,000 machines trade, survive kills and a cut, and pass the replay storm within 15 s, and what grows faster than their number?**
    One host holds a quarter of them, and its storm only shows how 32 cores start 220 JVMs. The scripts are first tried with 1,000 processes on 32 machines, since a mistake on 1,000 costs eight times as much.
    Before that, 250 namespaces must pass. They overloaded the shared development host, so they take one borrowed machine of 32 cores.
+   The provider refused clusters of more than 500 machines, so the question is put to 500.

@@ -22,6 +22,8 @@ Why Kestrel is as it is: each problem, the options tried, and the wrong guesses.
 | [Time](time.md) | Whose clock counts? |
 | [Bounded work](bounded-work.md) | What stops one request from stalling the venue? |
 | [Crowds](crowds.md) | How does a gateway take in thousands of clients at once, and hand them over? |
+| [A crowd's collapse](crowd-collapse.md) | Why did thousands of TLS connections never get back in, and what lets them? |
+| [Dedicated gateways](dedicated-gateways.md) | How can a client list every gateway without making each read every partition? |
 | [Overload](overload.md) | Who waits when too much arrives? |
 | [Stalls and crashes](stalls-and-crashes.md) | Why were ordinary orders paced, and what do requests wait behind in a crash? |
 | [Busy shards](busy-shards.md) | How does a sweep or an uncross not hold up other shards, and what is left of a crash's wait? |

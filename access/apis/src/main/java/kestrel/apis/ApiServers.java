@@ -183,7 +183,8 @@ public final class ApiServers implements AutoCloseable {
     public ClientOptions clientOptions(Login login) {
         return site.clientOptions(login.key().id(), login.secret())
                 .refusesStuckReads()
-                .withoutStandby().keepsFirstGateway()
+                .withoutStandby()
+                .keepsFirstGateway()
                 .copyCost(COPY_COST);
     }
 

@@ -260,7 +260,8 @@ final class Dialer {
     }
 
     private boolean isConnectedTo(int index) {
-        return (current != null && current.index == index) || candidates.stream().anyMatch(line -> line.index == index);
+        return (current != null && current.index == index)
+                || candidates.stream().anyMatch(line -> line.index == index);
     }
 
     /** From a foreign gateway any other is better, and home may be down for good. */
@@ -692,7 +693,8 @@ final class Dialer {
             isLoggedOn = true;
             endLogon();
             logonNanos = platform.nanos() - startNanos;
-            if (affinity.onWelcome(index, dedicated, owner.listing()) && !affinity.mayDial(index, Dialer.this::isTried)) {
+            if (affinity.onWelcome(index, dedicated, owner.listing())
+                    && !affinity.mayDial(index, Dialer.this::isTried)) {
                 // It has not failed, so the next is tried at once.
                 hangUp();
                 dialNanos = platform.nanos();
@@ -712,7 +714,8 @@ final class Dialer {
                 }
             } else if (current == null || isBetterThan(current, level)) {
                 takeOver(level);
-            } else if (standby == null && !affinity.isForeign(index)
+            } else if (standby == null
+                    && !affinity.isForeign(index)
                     && standbyNeed != null
                     && index < nearGateways
                     && level <= current.impairment

@@ -92,7 +92,9 @@ final class PartitionAffinity {
 
     /** {@code isTried} is whether a gateway has failed, or has a connection already. */
     boolean mayDial(int gateway, IntPredicate isTried) {
-        return !isForeign(gateway) || (isStranded && IntStream.range(0, nearGateways).allMatch(each -> isForeign(each) || isTried.test(each)));
+        return !isForeign(gateway)
+                || (isStranded
+                        && IntStream.range(0, nearGateways).allMatch(each -> isForeign(each) || isTried.test(each)));
     }
 
     /** Returns whether it may be used later. The wait starts only now, since until then the whole site may have been away. */

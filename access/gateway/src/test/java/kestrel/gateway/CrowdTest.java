@@ -271,7 +271,8 @@ class CrowdTest {
     /** Packets stand for the gateway's work, since waking a connection is most of what a copy costs. The higher cost is a WebSocket's. */
     @ParameterizedTest
     @CsvSource({"0, 12000, 1", "0.8, 5000, 1", "0, 12000, 24", "0.8, 5000, 24"})
-    void thousandsOfFollowersOfOneAccountTakeABoundedShareAndDelayNoOtherKey(double starvedShare, int mostPackets, int copyCost) {
+    void thousandsOfFollowersOfOneAccountTakeABoundedShareAndDelayNoOtherKey(
+            double starvedShare, int mostPackets, int copyCost) {
         int followers = 4 * SIZE;
         int[] heard = new int[followers];
         List<Client> clients = new ArrayList<>();

@@ -19,7 +19,9 @@ import org.junit.jupiter.api.Test;
 
 /** Four gateways, of which the last two are dedicated to partition 1, which has the odd accounts. Clients list them all. */
 class DedicatedGatewayTest {
-    private static final List<Address> ALL = IntStream.range(0, 4).mapToObj(i -> new Address("dedicated-" + i, 1)).toList();
+    private static final List<Address> ALL = IntStream.range(0, 4)
+            .mapToObj(i -> new Address("dedicated-" + i, 1))
+            .toList();
     private static final Accounts ODD = Accounts.modulo(FakeVenue.PARTITIONS, 1);
 
     private final Rig rig = new Rig();
@@ -34,7 +36,9 @@ class DedicatedGatewayTest {
 
     @Test
     void clientsSpreadOverTheirPartitionsGatewaysWhateverTheirLists() {
-        List<Rig.User> users = IntStream.range(0, 200).mapToObj(i -> rig.connect(listing(i).accounts(ODD))).toList();
+        List<Rig.User> users = IntStream.range(0, 200)
+                .mapToObj(i -> rig.connect(listing(i).accounts(ODD)))
+                .toList();
         rig.run(30_000);
 
         assertThat(backends[0].forwarded + backends[1].forwarded).isLessThan(users.size());
@@ -86,7 +90,10 @@ class DedicatedGatewayTest {
     @Test
     void aClientOfSeveralPartitionsAndAnApisSessionKeepTheirFirst() {
         assertThat(rig.connect(listing(0)).client.describe()).contains("dedicated-0");
-        assertThat(rig.connect(listing(0).accounts(ODD).keepsFirstGateway()).client.describe()).contains("dedicated-0");
+        assertThat(rig.connect(listing(0).accounts(ODD).keepsFirstGateway())
+                        .client
+                        .describe())
+                .contains("dedicated-0");
     }
 
     private void trade(Rig.User user, int millis) {

@@ -101,12 +101,7 @@ final class Rig {
     Gateway startGateway(Address address, FakeBackend backend) {
         return world.host(address.host())
                 .start(platform -> new Gateway(
-                        platform,
-                        platform.network(),
-                        backend,
-                        address,
-                        limits,
-                        new MemoryBudget(heapBytes, false)));
+                        platform, platform.network(), backend, address, limits, new MemoryBudget(heapBytes, false)));
     }
 
     Host newHost() {

@@ -52,7 +52,11 @@ final class SocketThread {
         HomeEnd homeEnd = new HomeEnd(listener);
         // Each end is made by the thread that writes to it, or the two would share a line of the cache.
         Runnable admit = () -> away.sockets().accept(accepted, new SocketEnd(homeEnd), tls);
-        outward.task(tls == null ? admit : () -> arrivals.add(away.nanos(), admit, () -> away.sockets().refuse(accepted)));
+        outward.task(
+                tls == null
+                        ? admit
+                        : () -> arrivals.add(
+                                away.nanos(), admit, () -> away.sockets().refuse(accepted)));
     }
 
     /** Takes over a listening socket. */

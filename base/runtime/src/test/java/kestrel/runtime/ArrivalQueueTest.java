@@ -50,9 +50,12 @@ class ArrivalQueueTest {
                     .filter(client -> !in.get(client) && now - dialledAt[client] >= patienceTurns)
                     .forEach(client -> {
                         dialledAt[client] = now;
-                        queue.add(now * 100 * MILLI, () -> in.set(client, in.get(client) || dialledAt[client] == now), () -> {});
+                        queue.add(
+                                now * 100L * MILLI,
+                                () -> in.set(client, in.get(client) || dialledAt[client] == now),
+                                () -> {});
                     });
-            queue.step(turn * 100 * MILLI);
+            queue.step(turn * 100L * MILLI);
         }
 
         assertThat(in.cardinality()).isEqualTo(clients);

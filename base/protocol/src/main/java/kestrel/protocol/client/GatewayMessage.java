@@ -84,7 +84,11 @@ public sealed interface GatewayMessage {
 
         @Override
         public void write(Encoder out) {
-            out.u8(TYPE).varint(partition).varint(partitions).varint(firstAccount).varint(lastAccount);
+            out.u8(TYPE)
+                    .varint(partition)
+                    .varint(partitions)
+                    .varint(firstAccount)
+                    .varint(lastAccount);
         }
     }
 

@@ -106,7 +106,10 @@ public final class ArchiveTurns {
     }
 
     private void write(int offset, Stretch stretch) {
-        Encoder out = new Encoder(BYTES).i64(stretch.start).i64(stretch.end.position()).i32(stretch.end.chain());
+        Encoder out = new Encoder(BYTES)
+                .i64(stretch.start)
+                .i64(stretch.end.position())
+                .i32(stretch.end.chain());
         out.i32(Bytes.crc32c(out.array(), 0, out.size()));
         String path = folder.file(NAME);
         try (DiskFile file = folder.disk().exists(path)

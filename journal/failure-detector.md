@@ -69,7 +69,7 @@ No rule about one machine's silences can do better. But several machines seldom 
 | At least two neighbours, on other hosts | Processes of one machine stall together. So `chaos silent-failures-zone`, whose zones are one address each, gains nothing from this |
 | None has answered, and two are overdue | At first all had to be overdue, and one busy matching process then made it 40 ms |
 | It asks again after an answer | A cut on separate machines still took 80 ms with one question. The likely cause is that the cut reached its machines one after another. That is inferred, and the cure has run only in the simulator |
-| A zone that is back within a second is not judged so for a minute | Links that drop out for moments then cost one election, as before |
+| A zone that is back within a second, and [has cost an election](bugs/harmless-hiccup-slowed-a-zones-failover.md), is not judged so for a minute | Links that drop out for moments then cost one election, as before |
 
 In the simulator, noisy leaders of a lost zone are replaced within 25 ms, where they had 120. In namespaces on a crowded host, followers stood after 20 ms.
 `WrongElectionsTest` also cuts the leaders' zones off for moments, many times a second, under every kind of traffic. Its eight seeds had 19 elections for a zone that was still alive, and 136 undos, and every promise held.

@@ -83,7 +83,7 @@ So 60% is the threshold, which trades against wrong elections, and most of the r
 | 1 | 46 | 38 |
 | 3 | 46 | 25 |
 
-The first cut misses the limit of 70 ms, and all miss the aim of 35. The run was not traced, so the first is not explained. Its gateways have no warm-up, and linked their code for resuming then, which cost 10 ms elsewhere.
+The first cut misses the limit of 70 ms, and all miss the aim of 35. The first cut has [a likely cause](bugs/harmless-hiccup-slowed-a-zones-failover.md). Its gateways have no warm-up, and linked their code for resuming then, which cost 10 ms elsewhere.
 Its 18 processes take no cores of their own, and the run's p50 was 4.5 ms and its p99 16. So returns are not free here, and how much of them is the full host is not known.
 In the second round only one lead was in the zone at the cut, as in every run of the script so far. Earlier traces show the other two handed away again, which fits [a bug in balancing the zones](bugs/returning-zone-got-leads-at-once.md) that was fixed after this run.
 

@@ -144,11 +144,33 @@ class SilenceCostTest {
         assertThat(kept).containsExactly(false, true);
     }
 
+    @Test
+    void aHiccupThatCausedNoElectionDoesNotSlowTheNextLossOfTheZone() {
+        Cluster cluster = withNoisyLeaders(1);
+        Machine leader = choose(Victim.LEADER, cluster).getFirst();
+        Machine follower = choose(Victim.FOLLOWER, cluster).getFirst();
+        List<Machine> zone = choose(Victim.ZONE, cluster);
+        zone.forEach(machine -> world.network().stall(machine.host, follower.host, NOISE));
+        world.runFor(Duration.ofSeconds(5));
+        assertThat(leader.leads()).isTrue();
+        makeLeadersNoisy(cluster);
+
+        cluster.cutOff(zone);
+
+        assertThat(world.runUntil(() -> isLedWithout(cluster, zone), Duration.ofMillis(30)))
+                .isTrue();
+    }
+
     /** They all are in one zone, and each has just been silent for long enough to be given the whole timeout. */
     private Cluster withNoisyLeaders(int partitions) {
         Cluster cluster = inThreeZones(partitions);
         await(cluster, cluster::isLive);
         world.runFor(Duration.ofSeconds(4));
+        makeLeadersNoisy(cluster);
+        return cluster;
+    }
+
+    private void makeLeadersNoisy(Cluster cluster) {
         // Only a new leader outlasts its first such silence, and the first zone may have led from the start.
         gatherLeaders(cluster, 1);
         world.runFor(Duration.ofMillis(100));
@@ -159,7 +181,6 @@ class SilenceCostTest {
         });
         world.runFor(Duration.ofMillis(200));
         assertThat(cluster.machines).filteredOn(Machine::leads).isSubsetOf(choose(Victim.ZONE, cluster));
-        return cluster;
     }
 
     private static boolean isLedWithout(Cluster cluster, List<Machine> lost) {

@@ -66,8 +66,8 @@ final class LeaderWatch {
         if (term != leader.term) {
             leader.term = term;
             leader.detector.forget();
-            leader.zone.forget();
         }
+        leader.zone.forget();
         onHeard(leader, nowNanos);
         leader.detector.expect(nowNanos);
         leader.zone.expect(nowNanos);
@@ -91,6 +91,7 @@ final class LeaderWatch {
             // A leader that was only late learns that it is deposed before it sends another append.
             if (framesHeard != one.framesHeard && one.peer.index() != leader) {
                 onHeard(one, nowNanos);
+                one.zone.onDeposedMemberHeard(nowNanos);
             }
             one.framesHeard = framesHeard;
             deadline = Math.min(deadline, one.zone.step(one.peer.index() == leader, nowNanos));
@@ -133,7 +134,6 @@ final class LeaderWatch {
     private void onHeard(Watched sender, long nowNanos) {
         boolean wasFalseAlarm = sender.detector.isSuspect(nowNanos) && !sender.detector.isFault(nowNanos);
         sender.detector.onHeard(nowNanos);
-        sender.zone.onHeard(nowNanos);
         if (wasFalseAlarm) {
             // On a crowded host the next leader will be as late.
             long sharedNanos = Math.min(sender.detector.thresholdNanos(nowNanos), 2 * timeoutNanos);

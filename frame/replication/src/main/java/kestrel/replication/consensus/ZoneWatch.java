@@ -23,7 +23,7 @@ final class ZoneWatch {
     private static final int MOST_NEIGHBOURS = 4;
     private static final long UPKEEP_NANOS = 250_000_000;
 
-    /** A zone that is back this soon was only slow, as when its links drop out for moments. */
+    /** A zone that is back this soon after an election was only slow, as when its links drop out for moments. */
     private static final long HICCUP_NANOS = 1_000_000_000;
 
     /** Only the leader's own threshold then counts for this long, so such a zone costs no more elections than before. */
@@ -59,7 +59,8 @@ final class ZoneWatch {
         askAt = neighbours.isEmpty() || nowNanos < trustedFrom ? NEVER : nowNanos + askAfterNanos;
     }
 
-    void onHeard(long nowNanos) {
+    /** The member is heard again, and this one has stopped following it meanwhile. A suspicion that deposed nobody cost nothing. */
+    void onDeposedMemberHeard(long nowNanos) {
         if (isSuspect && nowNanos - askedAt < HICCUP_NANOS) {
             trustedFrom = nowNanos + DISTRUST_NANOS;
         }

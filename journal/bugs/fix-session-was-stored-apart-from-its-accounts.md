@@ -13,6 +13,9 @@ A Logon asks both partitions at once, and a tape in either is enough.
 
 **No safe answer** exists for a first Logon whose name picks the absent partition, which alone knows whether the session is new. A session whose accounts span partitions must lie in one of them.
 
+Writing a redirect in every partition does not help: no session could then be made while any one is down. Two partitions that can each make a session alone need a third party to say whose the name is.
+The order log could be that, but its machine keeps no names, and every session of 0.6.0 would have to be entered there before a missing one proved anything.
+
 **Not built.** Moving a tape: a session of an earlier release, or one whose accounts change or are split off, stays where it is. An added partition stores none.
 
 **Tests.** `FixAbsentPartitionTest.aSessionOfOnePartitionsAccountsNeedsNoOther`, and the three after it for what must not change. `SessionStoreTest.aRedirectIsNeverDropped`.

@@ -16,3 +16,5 @@ By reading, the key's last connection can be lost in the same way. No order or r
 | Hold the room before the takeover | A key at its share could then never move a session |
 | Exempt a plain range, as from the limit on moduli | The gateway cannot tell a FIX session's from any other, and connections have no such exemption |
 | Hand a subscription from one connection to another | That is a new step in the protocol, and does not help between two gateways |
+| Let two subscriptions with the same accounts count as one | It ends the race for slices, but not that for the key's last connection |
+| Exempt a session that moves, when it comes from the gateway's own FIX server | This one would work, and the limit of 256 sessions bounds it. It needs a mark in the binary logon that only that link may set, and an overdraft in each of three shares: connections, memory and slices. It was not built |

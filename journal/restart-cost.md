@@ -204,6 +204,33 @@ The deep shard's threads spent over 2 of their first 3 s waiting for a core, and
 
 What is left is a cheaper start, since a main thread takes about 1 s and the compilers 0.7, or fewer processes with more shards each.
 
+### Where one storm's seconds go
+
+One storm at full size on the idle machine took 5.9 s (`8ec5f432`, with `try/storm.py`). At most two cores were idle until 4.5 s.
+
+| | Started | Loaded | Live | Processor time in the first 4 s |
+|---|---|---|---|---|
+| The median process | 1.0 | 1.9 | 3.8 | 85 s for all forty: main threads 44, the quick compiler 20, the optimising one 10, loaders 4 |
+| The last small one | | | 4.6 | |
+| The deep shard's twins | 1.0; 1.2 | 4.6 | 5.9 | No more than a small one. They need about 3 s each, and had half a core until the others were done |
+| The funds members, and the generator | | | | 20 s and 10 s, much of it polling on cores of their own |
+
+So the floor for this work is about 4 s, and the last 1.3 s are the deep shard's replay of 9 MB, alone on the host.
+**Wrong guess:** that the funds members set the pace, since each of 82 twins has them search the whole log since its snapshot. They looked at 5.7 million entries, but that took each only 1.2 s.
+
+A profile of a small process is flat. Of about 1.3 s until it is live, the quick compiler takes 0.3 for 1,500 methods, Netty's first calls 0.15, and matching in cold code about 0.2.
+
+| One restart, on the crowded host; medians of five or seven (`try/start.py` in `10e0da82`) | Processor time until live, ms |
+|---|---|
+| As it was | 1,282 |
+| A fixed machine id for Netty. Part of this is a warning that only a host with no network card prints | 1,204 |
+| And the JDK's selector provider named, so that it searches no jar | 1,136 |
+| And rarer reports from compiled code, which had sent a hundred tiny methods to the optimising compiler: **kept** | 1,016 |
+| In place of that last: native libraries unpacked beforehand; no huge pages; a longer stay in the interpreter | 1,092; 1,117; 1,163 |
+| From the first row: less inlining in the quick compiler; none; no compiling from the cache's profiles | 1,323; 1,411; 1,387 |
+
+These runs differ by about 40 ms. Unpacking the libraries would need another step in the build, for no more than that.
+
 ## Memory is higher than in 0.5.0: traced, not fixed
 
 On an idle machine, at `a5fc1bd6`, the default layout's matching processes peaked at 573 and 518 MiB, against 0.5.0's 451 and 429. Funds and settlement were within about 2%.

@@ -71,6 +71,9 @@ From the traced runs at `6f56e773`, in ms after the signal, which takes 2 to 3 m
 
 So 60% is the threshold, which trades against wrong elections, and most of the rest is the deciding thread's rate. A p99 of 2.5 ms is out of reach, since a calm run's is 2.3, and each failure takes 0.35 of the 1%.
 
+A paused leader alone has the same timeline. A paused gateway's gap of 29 ms has the client's least threshold of 15, and the trace above shows clients moved at 19.
+The other 10 are the attach, the resends and their backlog, which were not traced apart. A twin's and a follower's gaps are at their floor.
+
 **The calm run's gap of 51 ms is the disk.** Two traced minutes (`2b77727e`) had waits of 52, 30, 21 and 17 ms. In each, two members' log writers were in one write or sync for 43, 22, 16 and 13 ms, and used no processor time.
 
 ## Real cuts
@@ -86,6 +89,10 @@ So 60% is the threshold, which trades against wrong elections, and most of the r
 The first cut misses the limit of 70 ms, and all miss the aim of 35. The first cut has [a likely cause](bugs/harmless-hiccup-slowed-a-zones-failover.md). Its gateways have no warm-up, and linked their code for resuming then, which cost 10 ms elsewhere.
 Its 18 processes take no cores of their own, and the run's p50 was 4.5 ms and its p99 16. So returns are not free here, and how much of them is the full host is not known.
 In the second round only one lead was in the zone at the cut, as in every run of the script so far. Earlier traces show the other two handed away again, which fits [a bug in balancing the zones](bugs/returning-zone-got-leads-at-once.md) that was fixed after this run.
+
+Two more runs at `7c8ba86b`, on a quiet host, had 42, 42 and 55 ms at their cuts, and 126, 59 and 50. Their returns cost 17 to 55.
+
+On [eleven small machines](where-the-time-goes.md), one return of four cost 252 ms, and the leader handed over for a slow disk. That was no misjudgement: in those seconds its machine lost 40% of its time to neighbours, and its disk was 60% busy.
 
 ## Rolling restarts
 

@@ -230,6 +230,7 @@ A profile of a small process is flat. Of about 1.3 s until it is live, the quick
 | From the first row: less inlining in the quick compiler; none; no compiling from the cache's profiles | 1,323; 1,411; 1,387 |
 
 These runs differ by about 40 ms. Unpacking the libraries would need another step in the build, for no more than that.
+In one storm with the kept options, on a machine that lost 39 s to its neighbours, the median process was live at 3.3 s and the last small one at 4.3. The deep shard still took 5.6.
 
 ## Memory is higher than in 0.5.0: traced, not fixed
 

@@ -26,6 +26,7 @@ Why Kestrel is as it is: each problem, the options tried, and the wrong guesses.
 | [Dedicated gateways](dedicated-gateways.md) | How can a client list every gateway without making each read every partition? |
 | [Overload](overload.md) | Who waits when too much arrives? |
 | [Stalls and crashes](stalls-and-crashes.md) | Why were ordinary orders paced, and what do requests wait behind in a crash? |
+| [A crash, wave by wave](crash-waves.md) | Why was the first wave the worst, and what limits the others? |
 | [Busy shards](busy-shards.md) | How does a sweep or an uncross not hold up other shards, and what is left of a crash's wait? |
 | [Sick machines](sick-machines.md) | How is a slow machine passed over? |
 | [The way through the order log](order-log-path.md) | What does a result wait for with several partitions, and what would shorten that? |

@@ -30,4 +30,15 @@ One shard with 100,000 that rest, beside one with none, alternately in one proce
 
 The cost is the bigger book's. An iceberg adds nothing to it.
 
+**The limit of a fifth is missed when every step trades,** and by more if the icebergs are spread out. In [a second rig](crash-waves.md#what-was-changed) each such step makes a best level far from them, and ends it. That took four descents of the tree of levels, and now takes two.
+
+| Traffic, and the icebergs' prices on each side | Before | After |
+|---|---|---|
+| One step in ten is a trade; 2,000 prices | 1.09 | 1.09 |
+| Every step is; 10 prices | 1.23 | 1.22 |
+| Every step is; 2,000 prices | 1.69 | 1.45 |
+
+Plain orders in their place give the same within 0.04. The rest is those two descents, and the table of orders, which no longer fits the cache. Beside an empty book any logarithm shows.
+Keeping an emptied page in the tree would save one more descent, and was not built: it changes the stored state, and would do nothing for the second row.
+
 **`ReferenceShard` found one fault:** a replace could give `display` to an order that wasn't tracked. An iceberg now always is.

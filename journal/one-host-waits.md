@@ -11,8 +11,38 @@ Every stage had become slower than in `6e830f02`. These are means around the med
 | `6e830f02` | 678 / 2,063; 662 / 2,455 | 231; 230 | 353; 330 | 59; 61 | 46; 46 |
 | `b8b6ee63` | 1,027 / 2,611; 853 / 2,373 | 325; 286 | 478; 398 | 109; 90 | 124; 90 |
 
-That tree passed five of the hops through [shared memory](shared-memory-links.md), which was left out. It explains 60 µs or more of the 190. The rest was not found: the JVM's options and the rules for claiming cores are the same.
-`b52e2666` has those links on today's tree, and was not timed.
+That tree passed four of the hops through [shared memory](shared-memory-links.md), which was left out.
+
+## Where the unreleased tree's median went
+
+Each tree was run with and without those links (`6fbfc3251` and `dc30fffa5`). These are single runs in µs, with 100,000 accounts in the second group, whose host lost 13 to 27 s to its neighbours.
+
+| | p50 / p99 | Until the seal | Commit | To the shard, and matching | To the client |
+|---|---|---|---|---|---|
+| A quiet host: `6e830f02` | 588 / 1,724 | 209 | 297 | 52 | 38 |
+| `8230a2841` | 741 / 2,361 | 241 | 326 | 57 | 121 |
+| 0.6.0 | 712 / 2,004 | 243 | 337 | 73 | 66 |
+| A noisy one: `6e830f02`, shared memory | 1,073 / 3,991 | 328 | 542 | 112 | 91 |
+| The same, sockets | 1,105 / 2,673 | 344 | 510 | 135 | 124 |
+| Today's, shared memory | 939 / 2,649 | 299 | 433 | 56 | 158 |
+| The same, sockets | 1,206 / 3,518 | 364 | 526 | 117 | 203 |
+| The same, with the serial collector in gateways | 1,127 / 3,281 | 309 | 547 | 94 | 192 |
+
+**Shared memory is worth about 200 µs to today's tree,** which is as much as the whole difference. The older tree's own pair shows only 32, but its first run was disturbed.
+On sockets today's tree is 20 to 100 µs behind either older one, which is about what two runs of one build differ by. It is always in the last leg. The older builds relate the clocks in another way, so some of it may belong to the first.
+
+The row on sockets is one of six variants that were drawn in one run. None found that leg's cause:
+
+| | p50 / p90 / p99 | To the client |
+|---|---|---|
+| As it is | 1,206 / 1,947 / 3,518 | 203 |
+| Gateways keep no tail | 1,150 / 1,696 / 2,804 | 185 |
+| Both followers poll, and get their entries at once, as in the older trees | 1,173 / 1,704 / 2,774 | 202 |
+| Clients gather for 120 µs | 1,168 / 1,783 / 3,659 | 176 |
+| Acknowledgements wait for their results | 1,165 / 1,737 / 2,629 | 202 |
+| No tail, and the last two | 1,118 / 1,632 / 2,628 | 169 |
+
+The links stay out. They do nothing for a venue on separate machines, and no gain in the p99 is shown.
 
 ## The limit
 
@@ -54,7 +84,17 @@ Each is on for a sixth of the slots of 200 ms, in one run of 36 s with 200,000 a
 ## Processor time
 
 The follower that feeds no shard used enough of a core to claim one, and then polled for entries that nobody waited for. Now a process polls only while it leads, or a gateway or an awaited shard follows it.
-By reading, that saves most of a core in each group of three members. It was not timed.
+That saves 0.85 of a core against `6e830f02`, which polled in all three.
+
+**A whole run of `bench` takes 11% more processor time than on 0.6.0, but the traffic does not.** One run each on the quiet host above, by the kernel's count for every thread:
+
+| | Before the traffic, s | During it, cores |
+|---|---|---|
+| 0.6.0 | 199 | 13.7 |
+| `6e830f02` | 209 | 14.3 |
+| `8230a2841` | 228 | 13.9 |
+
+Ten of those cores poll. On a crowded host a gateway's optimising compiler took 14 s in its first minute, and 6.4 with the serial collector and the usual thresholds. For two gateways that would be half of the difference before the traffic. Both settings are for [crowds](crowds.md), and stay. The closing checks were not compared.
 
 ## What stands in the way
 

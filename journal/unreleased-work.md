@@ -18,13 +18,17 @@ and its new paths went round fixes that 0.6.0 had made in the old ones.
 
 A venue of one partition rolls from 0.6.0 and back. One of several partitions stops once, since keeping the shards' live merge of partitions beside the order log would keep two designs for one upgrade.
 
+## Were the gains kept?
+
+The lower median was not, and most of it was the shared memory that was left out. [Waits on one host](one-host-waits.md#where-the-unreleased-trees-median-went) has the runs.
+
 ## What was left out
 
 These stay in `6e830f02`. The gains are that tree's own figures.
 
 | Work | Gain | Why it is out |
 |---|---|---|
-| [Shared-memory links](shared-memory-links.md) | 60 µs of the median | Nothing at the p99, and nothing across hosts |
+| [Shared-memory links](shared-memory-links.md) | 60 µs of the median; about 200 when timed again | Nothing at the p99, and nothing across hosts |
 | [Receipts written once](receipts.md#written-once) | 13 to 19% of the leader's time for FIX and WebSocket | Its leader cannot write 0.6.0's receipts, so it cannot roll |
 | FIX's `Baseline`, `Aliases`, `StoreSearch` and `SessionStoreDirectory` | A third of the log's bytes for a FIX session | 0.6.0 has its own search, and new rules for room |
 | [Going on from one surviving member](healing.md#two-members-are-lost) | Spares some restores | Its proof rests on rules that 0.6.0 replaced |

@@ -76,6 +76,8 @@ On a crowded host, where `up` gave up after 3 s, both followers then warmed up f
 
 Not built: a lost link in the drill, since no trap was left to remove; and having each member lead under real load before the venue opens, which would need real traffic.
 
+Every matching process now has its share of the auctions and sweeps, and some of those are deep. [A crash's first wave](crash-waves.md) showed the need.
+
 ## The trap limits stay
 
 `PerMethodTrapLimit=0` and `PerBytecodeTrapLimit=0` cost the state machines 12%, and the hope was that a warm-up would take every rare branch. With the JVM's

@@ -64,7 +64,7 @@ final class Reporter {
 
     /**
      * Having one also loads its class early. The JVM would otherwise discard the compiled {@link #onReports} at the first request that is
-     * cut short, which comes in a crash (journal/stalls-and-crashes.md).
+     * cut short, which comes in a crash (journal/crash-waves.md).
      */
     private static final CutShort NOT_CUT_SHORT = new CutShort(-1, 0, 0);
 

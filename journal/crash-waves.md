@@ -2,7 +2,7 @@
 
 ## The problem
 
-`bench --workload panic --seconds 15` had a p99 of 23 to 33 ms, for a limit of 20. It is not yet shown to be met.
+`bench --workload panic --seconds 15` had a p99 of 23 to 33 ms, for a limit of 20. It then had 17.2 and 19.2 in two runs with probes, and 25.2 in one without, whose host lost four times as much to its neighbours. **So the limit is within reach, and is not held.**
 
 Its twenty waves have 100,000 to 160,000 trades each. The slowest 1% are 45,000 results, so a wave may have 2,250 over the limit on average. [Earlier work](stalls-and-crashes.md) looked only at the median wave.
 
@@ -22,7 +22,6 @@ The first wave is about a third larger than the median one, and took two to thre
 
 - **The client's loop over reports went back to the interpreter.** The first request that was cut short needed a class that had not been loaded. The compiler leaves a trap there, whatever its limits on traps are.
 - **One matching process in three had met no long sweep.** The warm-up's auctions and sweeps were all on one pair, which has two twins. No sweep there was long enough to be cut short, or to have the walk through the queues optimised.
-- **The senders took 3,500 page faults in every wave.** Each fill has a new `OrderState`, 14 MB a wave, and `bench`'s collector had yet to reuse any memory.
 
 In the other waves, a result of 15 to 30 ms spent this long, in ms:
 
@@ -54,9 +53,8 @@ Ratios are of processor time, with both builds in turn in one process on a crowd
 |---|---|
 | A long sweep has 16 queues walked, and the list serves the next sweep (`SweepPrefetch`). Walking a few queues, one miss after another, was 45% of a sweep in a deep book | 0.78 of the time for 660,000 bids at 300 prices; 1.02 for 60,000. In a cluster the hot shard was busy for 18 to 20 ms a wave, and on another host before that for 24 |
 | A gateway's tail copies an entry a page at a time, and links its mentions in a shorter loop | 0.84 of routing a trade; 0.79 with the serial collector. No gain shows between those two hosts |
-| The client loads that class at its start | Not timed |
-| The warm-up takes a pair of every shard, and on every other lap sweeps 4,500 orders | The same |
-| In a crash `bench` collects its young objects every second. This changes the generator, and not the venue | The same |
+| The client loads that class at its start | The first wave kept the senders busy for 1.35 times as long as the median one, which is its size. It had been 1.9 and 3.3. It had 5,000 results over 20 ms, and the median wave 840, but on a quieter host (`ef6b7516a`) |
+| The warm-up takes a pair of every shard, and on every other lap sweeps 4,500 orders | Not timed. Without it, that first wave still took the hot shard 46 ms against 17, while its process compiled for 172 |
 
 The tables above already have the first two.
 
@@ -71,6 +69,9 @@ Drawn wave by wave in one run (`08f7f7a01`), 13 waves each:
 | The standby twins wait as long too | 41 | 29 | 2,921 |
 
 **Wrong guess:** that the hot shard waits for funds, since each piece of a sweep needs another batch. It was busy for nine tenths of its time, and had its core for nearly all of that.
+
+**Wrong guess:** that the senders lose much to page faults. They take 3,500 in every wave, since each fill has a new `OrderState` and `bench`'s collector has yet to reuse any memory. With a heap that was touched beforehand they were busy for 44 ms, against 46.
+That was the run with a p99 of 19.2, which also had the serial collector in its gateways.
 
 Not built: a second way through a sweep for plain makers. It might save a third of the shard's time, but would be a second copy of the rules, and would not help orders with names.
 

@@ -83,3 +83,4 @@ Another model read the tests that the first had tightened, and the tests and che
 | `LostShardTest.aRebuildDoesNotGoBackBehindAGapInTheFundsLog` | Not yet reviewed. It gains the case in which no member knows of the gap, which replaces that known issue's script. The funds cache is smaller, so that the archive is really read |
 | `QuoteSeedsTest`, `StopSeedsTest`, `TriggerSeedsTest`, `AuctionSeedsTest`, `TermsSeedsTest`; `Rivals`, `TwoSites` | Not yet reviewed. Their common lines moved to `Seeds` and `Waits`, with the same seeds, limits and checks |
 | `EndedHistoryTest`, `BrokerTest`, `ConsoleTroubleTest` | Not yet reviewed. The first two share a fixture and a helper. The last expects `degraded` where the page said `sick` |
+| `CrowdTest.thousandsOfFollowers…`, `GatewayOrderTest` | Not yet reviewed. The first keeps its cases, and repeats them at a WebSocket's cost for each copy. It still leaves out the web API's threads, so the deleted case ran again, at a load of 90: 3.9 ms before the 4,000 WebSockets, and 2.9 with them. The second expects the other partitions' gateways at the end of the list |

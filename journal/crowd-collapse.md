@@ -10,7 +10,8 @@ One gateway is killed. Counters in the clients and the gateway said why each con
 | Results a second, in thousands | Before the kill | 8 s after | 20 s after | 28 s after | WebSockets that gave up on a working connection | Everybody is back |
 |---|---|---|---|---|---|---|
 | Before | 40 | 27 | 20 | **0** | 4,500 | Never |
-| With this entry | 40 | 37 | 36 | 30 | None | After 12 s |
+| With this entry's gateway, and `bench`'s WebSockets as impatient as before | 40 | 31 | 27 | 26 | 6,800 | They keep coming and going |
+| With all of this entry | 40 | 37 | 36 | 30 | None | After 12 s |
 
 ## The cause
 

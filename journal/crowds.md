@@ -91,6 +91,23 @@ Within 150 ms most connections have a request waiting, so letting those go first
 That is by reading: the run had no counters, and the next, with both fixes, needed no feed and had no stall. Now the nearest feed goes first, a few long replays a second are allowed, and a feed with few members has its own index.
 That index, and admitting a socket each 30 µs where the table's runs had 50, came later and are not timed. The last run also had a p99 of 50 ms in the fourth second after the kill, which is not explained.
 
+### Five changes to the burst's path, and the kill again
+
+Each change was drawn anew every 200 ms within one run of 40 s (`a35ed584e`), so that a host's mood cannot favour one. That host was noisy, with 46 s stolen. Times are in ms.
+
+| | p99 without | With | |
+|---|---|---|---|
+| A socket thread polls for 150 µs before it sleeps (`BriefPolling`) | 9.6 | **7.9** | Kept, on hosts of 16 cores or more with some to spare. The median went from 2.5 to 2.2. It costs up to six cores for a gateway with a busy crowd |
+| It hands what it has read to the loop every 24 frames | 9.0 | 8.7 | Within the noise |
+| The loop hands its output over every 24 frames | 8.7 | 8.9 | No gain |
+| Clients delay their TCP acknowledgements | 8.5 | 9.1 | Worse |
+| A sender reads after every 48 requests | 8.4 | 9.1 | Worse |
+
+That run then killed a gateway, and traced both ends. Half of the clients had been accepted after 196 ms, but had logged on only after 462, and had their replay after 1,331. So **the survivor's loop is the limit,** and not the clients, as was guessed above.
+
+- Replays had a fixed allowance for each turn, and fell behind the arrivals. One that waits grows, since its client trades meanwhile, so each cost 105 µs where a prompt one takes about 25. Their allowance now grows with the live traffic.
+- 4,000 further dials were for standby connections. Until a client had heard its new gateway's pace, it took that for a small gateway, and itself for busy. With a third gateway that nearly doubled the logons.
+
 ### A stop on purpose, and an overload
 
 Both at `bab9b3e30`. Three of four gateways were stopped, 3 s apart. The slowest result in those seconds took 5.7, 5.7 and 5.2 ms, and no client was without a gateway for over 2.6. The run's longest gap, of 10.9 ms, was in a second with no stop.
@@ -98,6 +115,8 @@ Both at `bab9b3e30`. Three of four gateways were stopped, 3 s apart. The slowest
 `chaos surge --connections 10000 --rate 200000 --surge 10 --outage 10` offered 2 million a second for 10 s. The venue answered 936,000 a second, with no refusal or election, and 18 clients moved. It was calm 1.0 s after the end,
 and its p99 was 4.1 ms before and after. That offer is 2.1 times what it answered, and not three. The senders were already held back by flow control, so a higher one should only lengthen their own backlog, but that was not run.
 `chaos overload` cannot show this, since its senders make up for all that is overdue.
+
+The text APIs were surged only on a crowded host with two shards, for 5 s, with no refusal, move or violation. WebSockets were offered 600,000 a second, answered 125,000, and were calm 2.6 s later. HTTP was offered 60,000, answered 46,000, and took 1.5 s.
 
 ### The reporting stage since the merge
 
@@ -163,6 +182,9 @@ silence is not their own.
 
 Each was a binary client over loopback, with a listing of its own: 230 KB of heap and three open files. Clients of a thread now share a listing, and reach the gateway's loop through memory (`LoopLink`).
 A WebSocket takes 21 KiB and one file, and a binary connection 7 KiB, by the live heap with 200 connections and with 8,200.
+
+From 200 idle connections to 5,200, without TLS, each took so many KiB of live heap and of resident memory: HTTP 3.1 and 23, a market WebSocket 3.4 and 35, and a named trading WebSocket 13 and 77.
+At the limit of open files, the HTTP and FIX ports closed a further connection within 5 ms.
 
 Parsing was 18% of the web threads' time and two thirds of their garbage, so `PlainJson` reads the usual message without making strings. Its gain alone was not timed.
 The senders spent twice as much as the gateway, 28% of it in a general parser, which `JsonScanner` replaces.

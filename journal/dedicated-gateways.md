@@ -20,4 +20,9 @@ without a working one of its own, and goes back as soon as one answers. A gatewa
 
 **Not covered:** clients of 0.6.0, clients that follow several partitions, and FIX and WebSocket sessions, which stay on the gateway that their firm chose. With fewer than two gateways for each partition nothing changes.
 
+A dedicated gateway reads its partition even while it has no client. It used to stop, and so had no tail for the clients of a neighbour that failed.
+
 `DedicatedGatewayTest` has the cases. `bench` now lists all gateways, with its partition's first.
+
+**What was measured.** The collapse could not be staged on one host: with two partitions and four gateways at 500,000 a second, and two gateways paused three times, the rate held with and without this change.
+On separate machines, at 2 million a second with all gateways listed, a zone's loss then caused 214 moves and no collapse. That is one run, with no run of the old client beside it.

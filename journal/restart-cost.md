@@ -232,6 +232,25 @@ A profile of a small process is flat. Of about 1.3 s until it is live, the quick
 These runs differ by about 40 ms. Unpacking the libraries would need another step in the build, for no more than that.
 In one storm with the kept options, on a machine that lost 39 s to its neighbours, the median process was live at 3.3 s and the last small one at 4.3. The deep shard still took 5.6.
 
+### Starts that are really paced
+
+The earlier trial hardly held anything back: its median process started at 1.1 s, against 1.0 without it. `StartSchedule` starts the eight with the largest snapshots at once, on 32 cores, and the others one by one.
+Six storms ran in one cluster of 200,000 accounts, on the idle machine (`31c3d0c2`, with `try/storms.py`). The first is the scenario's own. In the later ones all shards had last been saved together, so they had twice as much to do.
+
+| In order | At once; then one every | Regenerated, MB | The deep shard is live, s | The other 38, s |
+|---|---|---|---|---|
+| 1 | 8; 62 ms: **kept** | 106 | 4.2 | 4.3 |
+| 2 | All | 219 | 5.6 | 4.9 |
+| 3 | 8; 40 ms | 233 | 5.0 | 4.7 |
+| 4 | 4; 75 ms | 247 | 3.7 | 8.1 |
+| 5 | All | 195 | 5.3 | 5.0 |
+| 6 | 8; 62 ms | 240 | 4.4 | 5.4 |
+
+So the busiest pair is back about a second sooner. All are back within 4.5 s in the one usual storm, and with twice the work the pace gains nothing in all. The 8.1 s of the slowest pace is not explained.
+It helps only where one command starts the crowd. Under systemd they still start together.
+
+What is left is the 75 s or so that forty JVMs need to start and to run cold code. Compiled code in the start-up cache, which JDK 25 lacks, or fewer processes would remove it.
+
 ## Memory is higher than in 0.5.0: traced, not fixed
 
 On an idle machine, at `a5fc1bd6`, the default layout's matching processes peaked at 573 and 518 MiB, against 0.5.0's 451 and 429. Funds and settlement were within about 2%.

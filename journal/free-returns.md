@@ -92,7 +92,13 @@ In the second round only one lead was in the zone at the cut, as in every run of
 
 Two more runs at `7c8ba86b`, on a quiet host, had 42, 42 and 55 ms at their cuts, and 126, 59 and 50. Their returns cost 17 to 55.
 
+With the fix for the first cut, one run had 84, 46 and 63 ms on a host that lost 300 s to its neighbours. All seven elections began after 20 to 29 ms, each for a silent zone, so the 84 was not the detector's.
+
 On [eleven small machines](where-the-time-goes.md), one return of four cost 252 ms, and the leader handed over for a slow disk. That was no misjudgement: in those seconds its machine lost 40% of its time to neighbours, and its disk was 60% busy.
+
+**At 2 million a second a return is still not free.** Eight seconds after one, two of four partitions fell to half their rate for 16 s, while the returned twins caught up. Machines lost up to 55% of their time in that run.
+The lead, from reading only: a leader's feedback stream that falls 200 ms behind counts as a replay. It then gets one small piece in turn with every returning consumer, and also sits out the rests that settlement's search is given (`StreamServer.replayNext`).
+That may keep it from catching up. Nothing was changed, since it was not reproduced.
 
 ## Rolling restarts
 

@@ -84,3 +84,5 @@ Another model read the tests that the first had tightened, and the tests and che
 | `QuoteSeedsTest`, `StopSeedsTest`, `TriggerSeedsTest`, `AuctionSeedsTest`, `TermsSeedsTest`; `Rivals`, `TwoSites` | Not yet reviewed. Their common lines moved to `Seeds` and `Waits`, with the same seeds, limits and checks |
 | `EndedHistoryTest`, `BrokerTest`, `ConsoleTroubleTest` | Not yet reviewed. The first two share a fixture and a helper. The last expects `degraded` where the page said `sick` |
 | `CrowdTest.thousandsOfFollowers…`, `GatewayOrderTest` | Not yet reviewed. The first keeps its cases, and repeats them at a WebSocket's cost for each copy. It still leaves out the web API's threads, so the deleted case ran again, at a load of 90: 3.9 ms before the 4,000 WebSockets, and 2.9 with them. The second expects the other partitions' gateways at the end of the list |
+| `MarketDataTest.recentTrades`; `SiteEndingsTest` | Not yet reviewed. The first also asks again after `not_ready`, which replaces a list that was cut short, and a new test requires that refusal. The second keeps its stories, and gains one: the planted bug `failed-detach-waives-the-lease` was missed, and is now caught by a lease that must run out |
+| `LedgerGapTest`, for two known issues | Not yet reviewed. It deposits where one deleted case withdrew, and loses the file with no restore. Both cases ran once more after the fix, and did not show |

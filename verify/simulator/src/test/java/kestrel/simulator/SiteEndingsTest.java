@@ -26,15 +26,17 @@ class SiteEndingsTest {
     @Test
     void aForcedDetachThatFailedLeavesNothingBehind() {
         play(sites -> {
-            isolate(sites);
-            sites.storm.splitMembers(sites.first);
-            for (int i = 0; i < 10; i++) {
-                sites.first.ask(new SiteRequest(Kind.ABANDON, sites.pair), _ -> {});
-                sites.runFor(sites.lease.dividedBy(10));
-            }
-            sites.storm.heal();
-            sites.await("the first site to go on", () -> sites.isAt(Stage.ATTACHED));
+            failToAbandon(sites);
             sites.seize();
+        });
+    }
+
+    @Test
+    void theLeaseOfAForcedDetachThatFailedRunsOut() {
+        play(sites -> {
+            failToAbandon(sites);
+            isolate(sites);
+            assertThat(sites.first.leads()).isFalse();
         });
     }
 
@@ -106,6 +108,18 @@ class SiteEndingsTest {
         sites.storm.cutSites();
         sites.storm.loseWitness(sites.first);
         sites.runFor(sites.lease.multipliedBy(2));
+    }
+
+    /** Every member hears the operator, but no two can commit it. Then all is healed. */
+    private static void failToAbandon(TwoSites sites) {
+        isolate(sites);
+        sites.storm.splitMembers(sites.first);
+        for (int i = 0; i < 10; i++) {
+            sites.first.ask(new SiteRequest(Kind.ABANDON, sites.pair), _ -> {});
+            sites.runFor(sites.lease.dividedBy(10));
+        }
+        sites.storm.heal();
+        sites.await("the first site to go on", () -> sites.isAt(Stage.ATTACHED));
     }
 
     private static void abandon(TwoSites sites) {

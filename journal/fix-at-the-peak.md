@@ -68,10 +68,67 @@ A venue of 0.6.0 with FIX traffic was rolled forward, finalized and rolled again
 - That the deciding thread was the limit because it was busy. It polls, and its rounds grow with the load, so at half the rate it was still 55% busy.
 - That the session's store was most of a FIX request's cost there. It is a ninth.
 - That only writes mattered on the disk. Nobody had counted its reads.
+- That snapshots were the disk's largest avoidable load. They are 60 MB a second, and the archive was 390.
+- That the archive's turns worked. They did on a quiet disk, and failed just when it was slow.
+- That `bench`'s senders were late because of their heap. They were on time in a build without that change, once each had a core.
+
+## The slow requests, hop by hop
+
+Commit `907495133` follows one request in 128 through the sender and the gateway, on one clock. These are mean ms in one quiet run of 13 s, before the changes of the next section.
+
+| | The least, for the p99 | Around the median | The p90 | The p99 |
+|---|---|---|---|---|
+| The sender is late | 0.5 | 0.5 | 2.1 | 12 |
+| Until the session has read it | 0.3 | 0.2 | 0.4 | 0.6 |
+| It waits for its block to leave | 0.2 | 0.4 | 0.6 | 0.7 |
+| Funds decides it, and commits | 2.5 | 3.2 | 7.2 | 9.8 |
+| The shard's event comes | 0.3 | 0.7 | 1.8 | 2.7 |
+| The report waits for its block to leave | 0.2 | 0.3 | 0.6 | 0.8 |
+| Funds commits that | 0.8 | 3.2 | 6.2 | 7.6 |
+| It is rendered, and the sender has read it | 0.3 | 0.8 | 2.4 | 6.7 |
+| In all | 5 | 9.3 | 21 | 41 |
+
+A sync took 0.58 / 6.1 ms at the p50 / p99, and a commit 1.4 / 13. A round of the deciding thread took 0.18 / 1.2. The five senders used 4.3 cores and waited for 0.5, so not all of them had a core to poll on.
+On another host the disk saturated at 680 MB a second: syncs took up to 196 ms, and the p99 was 662.
+
+| MB a second | Before | With the archive's claims (`62e7315bb`) | The least |
+|---|---|---|---|
+| The funds log, three times, and the zeros ahead of it | 237 | 145, and 94 to 108 | 140 |
+| Its archive: written; read | 94; 197 | 48; 45 | 46; 46 |
+| Funds' snapshots | 62 | 60 to 64 | 30 |
+| The shards' logs, twice | 57 | 56 | 56 |
+| Their archive: written; read | 31; 66 | 30; 50 to 54 | 28; 28 |
+
+## The second round of changes
+
+| Change | What it gained by itself |
+|---|---|
+| **A member claims a stretch before it archives it, and copies it from the log's cache** (`ArchiveTurns`, `CachedEntries`). The others used to wait only while the file grew, so they joined in whenever the first was reading back. The slower the disk, the more often they did | The table above: the disk moves about 540 MB a second, and not 740. The two runs with it had 145 and 110 s stolen, so they show no latency. The claim and the cache were not timed apart |
+| Memory is warmed ahead of the tables by how fast they grow (`ChunkPool`). It was 30 MB a second at most | Not shown. Funds grows by 19 MB a second on average, and by count by 36 while the receipts' index doubles. A cold huge page takes milliseconds |
+| With `--door`, `bench` collects its young generation each second | A small program with the senders' garbage touched 150 MB in 7 s, and not 840. No gain in latency is shown |
+
+Changes that were drawn on or off for each 200 ms, as the change in a slot's mean latency. There is one figure for each of three runs, of which the last two were disturbed. The noise is about 15, and a pause moves its work into other slots, which overstates its gain.
+
+| % | Of a commit | Of a result |
+|---|---|---|
+| The archive pauses, before its claims; after them | -73; -27, -32 | -60; -11, -22 |
+| Snapshots pause | +28, -21, -13 | +36, -2, -13 |
+| No zeros are written | -16, -36, -6 | +1, -33, -3 |
+| FIX threads keep their cores, and do not poll | +30, +3 | +36, +7 |
+| The idle follower gathers 512 KiB, and not 64 | 0, +39, +6 | +12, +45, +8 |
+| A session's blocks are 0.5 ms apart, and not 0.2 | -3, +5, -34 | -9, -5, -24 |
+
+FIX threads with no cores of their own waited 1.6 cores' worth for one, although five were idle. The slowest requests then took 14 ms to be read, and not 1.
+
+A C program synced 28 KiB at a time beside an archive of 46 MB a second, on a busy host. The mean was 303 µs with no archive, 371 with today's, and 341 with one sync a stretch in place of one a MiB.
+That was not built, since those syncs also bound what is dirty when the archiver has a backlog.
 
 ## What stands in the way
 
-1. **The deciding thread in a burst.** With no disk at all, funds' answer has a p99 of 7.7 ms. A named request is about twice a binary one's instructions, and they are spread thinly: the index 12%, the codecs 14%, tracked orders 5%, receipts' rows 6%.
-   A snapshot is always running, which makes each of them dearer.
-2. **The disk.** A sync takes 0.58 ms beside all the other writes, and a report waits for two commits, of 1.4 ms each. Zeros and snapshots are half of what is written. Snapshots that leave out the receipts' unchanged pages would end most of both.
-3. **800,000 a second** would write 1.3 GB a second, which is twice what this disk takes. It was not tried.
+1. **Two commits on a disk that everything shares.** They are 6.4 ms of the median's 9.3. The three members' logs are 140 MB a second, and 400 more go through the same queue. With members on disks of their own this would not be so, but that was not run.
+2. **The cores.** The run wants 24 polling threads on 32 cores, and the rest is too little for two followers' machines, the snapshots and the shards' helpers. Whichever loop claims last gets none, and then adds 5 to 19 ms to the p99.
+3. **The deciding thread in a burst.** A twentieth of the requests come 3,000 in a millisecond, so the p99 is the 2,400th, at 1.5 µs each: 3.6 ms. Its profile is flat. No method has over 4% of it, and neither has any in a session's thread.
+4. **800,000 a second** would move over 1.4 GB a second, which is twice what this disk takes. It was not tried.
+
+Snapshots that leave out the receipts' unchanged pages would save about 30 MB a second, and most of the zeros, since the log would be trimmed sooner. They were not built: a snapshot would become several files,
+for backups, the standby, repairs and the audit too.

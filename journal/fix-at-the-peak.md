@@ -1,7 +1,7 @@
 # FIX at the peak
 
 The target is a p99 of 10 ms at 300,000 requests a second through FIX alone, with text `ClOrdID`s. **It is still missed.** After [the flat session](flat-fix-session.md) the venue stood at the edge of
-saturation: two quiet runs had a p50 / p99 of 22 / 880 and 12 / 47 ms, and an earlier commit did the same in turn, so nothing had regressed. It no longer saturates. The last quiet run had **7.8 / 29 ms**, at `275b3c5c4`.
+saturation: two quiet runs had a p50 / p99 of 22 / 880 and 12 / 47 ms, and an earlier commit did the same in turn, so nothing had regressed. It no longer saturates. The last quiet run of the first round had **7.8 / 29 ms**, at `275b3c5c4`. [The second round](#the-slow-requests-hop-by-hop) was about the disk.
 
 Each run below is `bench --door fix --accounts 200000 --ramp --warmup 20 --seconds 15 --check-later`, on a 32-core Zen 3 that ran nothing else, with every answer checked. They are single runs, of builds with
 throwaway probes. The probes' buckets are a quarter wide, and those of blocks, commits and syncs count each once, however many requests it had.
@@ -104,8 +104,12 @@ On another host the disk saturated at 680 MB a second: syncs took up to 196 ms, 
 | Change | What it gained by itself |
 |---|---|
 | **A member claims a stretch before it archives it, and copies it from the log's cache** (`ArchiveTurns`, `CachedEntries`). The others used to wait only while the file grew, so they joined in whenever the first was reading back. The slower the disk, the more often they did | The table above: the disk moves about 540 MB a second, and not 740. The two runs with it had 145 and 110 s stolen, so they show no latency. The claim and the cache were not timed apart |
+| **The archiver keeps to small pieces for 8 s at a time, and not 0.5** (`PacedIo`). After that it goes at full speed for a quarter of its time, and not half, so a backlog on slow storage clears more slowly | In slots in which every background thread kept to pieces, a commit took 51 and 52% less, and a result 44 and 42%, in two runs. The change itself has not been timed |
 | Memory is warmed ahead of the tables by how fast they grow (`ChunkPool`). It was 30 MB a second at most | Not shown. Funds grows by 19 MB a second on average, and by count by 36 while the receipts' index doubles. A cold huge page takes milliseconds |
-| With `--door`, `bench` collects its young generation each second | A small program with the senders' garbage touched 150 MB in 7 s, and not 840. No gain in latency is shown |
+| With `--door`, `bench` collects its young generation each second | A small program with the senders' garbage touched 150 MB in 7 s, and not 840. The senders now take 1,000 to 1,800 page faults a second. No gain in latency is shown |
+
+With all but the archiver's pieces (`41707b064`), two runs had 11 and 24 s stolen. Their median, p90 and p99 were about 6.7 / 14 / 30 and 5.7 / 11 / 26 ms, where the run above had 9.3 / 21 / 41 on another host.
+In the first the two commits were 23 of the 30 ms, and the sender 1.4. Each run's slowest hundredth came in only seven tenths of a second, of 130.
 
 Changes that were drawn on or off for each 200 ms, as the change in a slot's mean latency. There is one figure for each of three runs, of which the last two were disturbed. The noise is about 15, and a pause moves its work into other slots, which overstates its gain.
 
@@ -116,17 +120,19 @@ Changes that were drawn on or off for each 200 ms, as the change in a slot's mea
 | No zeros are written | -16, -36, -6 | +1, -33, -3 |
 | FIX threads keep their cores, and do not poll | +30, +3 | +36, +7 |
 | The idle follower gathers 512 KiB, and not 64 | 0, +39, +6 | +12, +45, +8 |
+| The archive syncs each 16 MiB, and not each one, in those two later runs | +30, +27 | +28, +22 |
+| A burst's batch is sealed at a third of the size, in the same two | +2, -2 | +2, -2 |
 | A session's blocks are 0.5 ms apart, and not 0.2 | -3, +5, -34 | -9, -5, -24 |
 
 FIX threads with no cores of their own waited 1.6 cores' worth for one, although five were idle. The slowest requests then took 14 ms to be read, and not 1.
 
 A C program synced 28 KiB at a time beside an archive of 46 MB a second, on a busy host. The mean was 303 µs with no archive, 371 with today's, and 341 with one sync a stretch in place of one a MiB.
-That was not built, since those syncs also bound what is dirty when the archiver has a backlog.
+In the cluster that lost, since those syncs also bound what is dirty while the archiver goes at full speed.
 
 ## What stands in the way
 
-1. **Two commits on a disk that everything shares.** They are 6.4 ms of the median's 9.3. The three members' logs are 140 MB a second, and 400 more go through the same queue. With members on disks of their own this would not be so, but that was not run.
-2. **The cores.** The run wants 24 polling threads on 32 cores, and the rest is too little for two followers' machines, the snapshots and the shards' helpers. Whichever loop claims last gets none, and then adds 5 to 19 ms to the p99.
+1. **Two commits on a disk that everything shares.** They are about four fifths of the median. The three members' logs are 140 MB a second, and 400 more go through the same queue. With members on disks of their own this would not be so, but that was not run.
+2. **The cores.** The run wants 24 polling threads on 32 cores, and the rest is too little for two followers' machines, the snapshots and the shards' helpers. In four traces of six some loop got none, and in three of those that seems to have added 5 to 19 ms to the p99.
 3. **The deciding thread in a burst.** A twentieth of the requests come 3,000 in a millisecond, so the p99 is the 2,400th, at 1.5 µs each: 3.6 ms. Its profile is flat. No method has over 4% of it, and neither has any in a session's thread.
 4. **800,000 a second** would move over 1.4 GB a second, which is twice what this disk takes. It was not tried.
 

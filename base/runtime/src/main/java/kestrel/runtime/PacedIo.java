@@ -4,27 +4,37 @@ import java.util.Set;
 
 /**
  * Says when a thread uses the device in small pieces, one at a time. Left to itself, Linux reads ahead and writes back by the
- * megabyte, and on a device with one queue a log's sync waits milliseconds behind that. Pieces are slower, so they get at most half
+ * megabyte, and on a device with one queue a log's sync waits milliseconds behind that. Pieces are slower, so they get only part
  * of a thread's time, and one with a backlog goes at full speed for the rest.
  */
 final class PacedIo {
     static final int PIECE_BYTES = 64 * 1024;
-    private static final long MOST_CREDIT_NANOS = 250_000_000;
 
-    /** The workers that copy, check and index logs while orders flow. */
+    /** The workers beside the archive's that check and index logs while orders flow. Some of their work is waited for. */
     private static final Set<String> THREADS =
-            Set.of("archive", "log-reader", "ledger-index", "order-index", "checkpoints", "snapshots");
+            Set.of("log-reader", "ledger-index", "order-index", "checkpoints", "snapshots");
 
-    private static final ThreadLocal<PacedIo> OWN = ThreadLocal.withInitial(
-            () -> new PacedIo(THREADS.contains(Thread.currentThread().getName()), System.nanoTime()));
+    private static final ThreadLocal<PacedIo> OWN =
+            ThreadLocal.withInitial(() -> of(Thread.currentThread().getName(), System.nanoTime()));
 
-    private final boolean wanted;
-    private long creditNanos = MOST_CREDIT_NANOS;
+    private final double share;
+    private final long mostCreditNanos;
+    private long creditNanos;
     private long earnedAtNanos;
 
-    PacedIo(boolean wanted, long nowNanos) {
-        this.wanted = wanted;
+    private PacedIo(double share, long mostCreditNanos, long nowNanos) {
+        this.share = share;
+        this.mostCreditNanos = mostCreditNanos;
+        creditNanos = mostCreditNanos;
         earnedAtNanos = nowNanos;
+    }
+
+    static PacedIo of(String threadName, long nowNanos) {
+        if (threadName.equals("archive")) {
+            // One stretch of a busy log can take seconds, and is no backlog. See journal/fix-at-the-peak.md.
+            return new PacedIo(0.75, 2_000_000_000L, nowNanos);
+        }
+        return new PacedIo(0.5, THREADS.contains(threadName) ? 250_000_000 : 0, nowNanos);
     }
 
     static PacedIo ofThisThread() {
@@ -32,9 +42,9 @@ final class PacedIo {
     }
 
     boolean applies(long nowNanos) {
-        creditNanos = Math.min(MOST_CREDIT_NANOS, creditNanos + (nowNanos - earnedAtNanos) / 2);
+        creditNanos = Math.min(mostCreditNanos, creditNanos + (long) ((nowNanos - earnedAtNanos) * share));
         earnedAtNanos = nowNanos;
-        return wanted && creditNanos > 0;
+        return creditNanos > 0;
     }
 
     /** For the piece that followed the last {@link #applies}. */

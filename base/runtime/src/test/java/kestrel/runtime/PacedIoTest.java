@@ -35,15 +35,26 @@ class PacedIoTest {
 
     @Test
     void piecesTakeHalfOfABusyThreadsTime() {
-        PacedIo gentle = new PacedIo(true, 0);
+        assertThat(piecesOfAMilli("log-reader", 10_000)).isBetween(5000, 5300);
+        assertThat(piecesOfAMilli("log-writer", 10_000)).isZero();
+    }
+
+    @Test
+    void theArchiverKeepsToPiecesThroughALongStretchAndStillClearsABacklog() {
+        assertThat(piecesOfAMilli("archive", 5000)).isEqualTo(5000);
+        assertThat(piecesOfAMilli("archive", 100_000)).isBetween(75_000, 77_100);
+    }
+
+    private static int piecesOfAMilli(String threadName, int busyMillis) {
+        PacedIo gentle = PacedIo.of(threadName, 0);
         int pieces = 0;
-        for (long millis = 0; millis < 10_000; millis++) {
+        for (long millis = 0; millis < busyMillis; millis++) {
             if (gentle.applies(millis * 1_000_000)) {
                 gentle.onDone((millis + 1) * 1_000_000);
                 pieces++;
             }
         }
-        assertThat(pieces).isBetween(5000, 5300);
+        return pieces;
     }
 
     private static void asArchiver(Runnable task) {

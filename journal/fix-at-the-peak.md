@@ -133,6 +133,7 @@ In the cluster that lost, since those syncs also bound what is dirty while the a
 
 1. **Two commits on a disk that everything shares.** They are about four fifths of the median. The three members' logs are 140 MB a second, and 400 more go through the same queue. With members on disks of their own this would not be so, but that was not run.
 2. **The cores.** The run wants 24 polling threads on 32 cores, and the rest is too little for two followers' machines, the snapshots and the shards' helpers. In four traces of six some loop got none, and in three of those that seems to have added 5 to 19 ms to the p99.
+   In `591adeea2` an idle follower gives its core back on such a host, and a busy loop claims one sooner. It was left out, since one run cannot show what that does to failovers.
 3. **The deciding thread in a burst.** A twentieth of the requests come 3,000 in a millisecond, so the p99 is the 2,400th, at 1.5 µs each: 3.6 ms. Its profile is flat. No method has over 4% of it, and neither has any in a session's thread.
 4. **800,000 a second** would move over 1.4 GB a second, which is twice what this disk takes. It was not tried.
 

@@ -18,4 +18,9 @@ And once orders were refused for one process's disk, every process stopped holdi
 
 **Tests.** `ErrandPausesTest`, and `RetentionTest.aBackupsHoldGivesWayOnlyToAFullDiskOfItsOwnProcess`.
 
+**A slow backup also had orders refused,** for 18 and 38 s in a later run. It took over eight minutes, and its hold ended only once a process had used its share of the disk budget, which is where refusals begin.
+A hold now ends a sixteenth of the budget earlier, and the backup fails if it is overtaken (`RetentionTest.aSlowBackupsHoldEndsBeforeItHasAnOrderRefused`). That has not run on separate machines.
+
+**Left.** A device that is smaller than the budget can still fill under a hold. And a backup does not check its archive's room: in that run backups filled the disks of the standby's settlement twins, which stopped.
+
 **Not built.** A backup that starts early when an archive is full. With the default of 30 days it would free nothing, and it would add load just when a consumer lags. Size the archive for two intervals, or shorten `backup_interval_ms`.

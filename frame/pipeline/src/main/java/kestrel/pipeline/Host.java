@@ -308,7 +308,13 @@ public final class Host {
      * anyway. Another's full disk is no reason: trimming here would not help it, and the backup may be what lets its archive shrink.
      */
     boolean isHeld() {
-        return !holders.isEmpty() && !shortOfDisk;
+        return !holders.isEmpty() && !shortOfDisk && !isNearItsShareOfDisk();
+    }
+
+    /** Orders are refused at the share itself, and trimming takes a while to give the room back. */
+    private boolean isNearItsShareOfDisk() {
+        long marginBytes = tuning().get(Setting.DISK_BUDGET_BYTES) / 16;
+        return DiskUse.isPastItsShare(diskBytes + marginBytes, nextSnapshotBytes, tuning());
     }
 
     public boolean isShortOfDisk() {

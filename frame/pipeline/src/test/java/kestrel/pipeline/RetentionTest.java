@@ -75,10 +75,7 @@ class RetentionTest {
     void aBackupsHoldGivesWayOnlyToAFullDiskOfItsOwnProcess() {
         StampLog stampLog = rig.stampLog("a", StampLog.GRACED);
         Upstream stream = follow(StampLog.GRACED);
-        Link backup = rig.stampLog("b", StampLog.GRACED).link("a");
-        rig.await(backup::isOpen);
-        backup.begin(MessageType.HOLD);
-        backup.send();
+        hold();
         stampLog.record(rangeClosed(1, 250));
         rig.runMillis(200);
         stream.pin(StampLog.CONSUMER, stampLog.visible());
@@ -90,6 +87,29 @@ class RetentionTest {
         stampLog.setShortOfDisk(true, true);
         rig.runMillis(2000);
         assertThat(stampLog.status().start()).isPositive();
+    }
+
+    @Test
+    void aSlowBackupsHoldEndsBeforeItHasAnOrderRefused() {
+        StampLog stampLog = rig.stampLog("a", StampLog.GRACED);
+        Upstream stream = follow(StampLog.GRACED);
+        hold();
+        for (int entry = 1; entry <= 400; entry++) {
+            stampLog.record(rangeClosed(entry, entry));
+            stream.pin(StampLog.CONSUMER, stampLog.visible());
+            for (int millis = 0; millis < 10; millis++) {
+                rig.runMillis(1);
+                assertThat(stampLog.isShortOfDisk(rig.world.host("a").disk())).isFalse();
+            }
+        }
+        assertThat(stampLog.status().start()).isPositive();
+    }
+
+    private void hold() {
+        Link backup = rig.stampLog("b", StampLog.GRACED).link("a");
+        rig.await(backup::isOpen);
+        backup.begin(MessageType.HOLD);
+        backup.send();
     }
 
     private Upstream follow(String service) {

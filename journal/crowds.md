@@ -108,6 +108,9 @@ That run then killed a gateway, and traced both ends. Half of the clients had be
 - Replays had a fixed allowance for each turn, and fell behind the arrivals. One that waits grows, since its client trades meanwhile, so each cost 105 µs where a prompt one takes about 25. Their allowance now grows with the live traffic.
 - 4,000 further dials were for standby connections. Until a client had heard its new gateway's pace, it took that for a small gateway, and itself for busy. With a third gateway that nearly doubled the logons.
 
+Neither fix was timed by itself. That run's longest gap was 381 ms, and an arrival still costs the loop about 60 µs, which is 300 ms for 5,000. The polling was timed without its condition on spare cores.
+WebSockets alone had a p99 of 6.3 on the same host, and nothing was changed for them. Commit `ee8be49f1` draws five changes to their path.
+
 ### A stop on purpose, and an overload
 
 Both at `bab9b3e30`. Three of four gateways were stopped, 3 s apart. The slowest result in those seconds took 5.7, 5.7 and 5.2 ms, and no client was without a gateway for over 2.6. The run's longest gap, of 10.9 ms, was in a second with no stop.

@@ -40,6 +40,9 @@ Two changes followed the first run on a year's ledger, and each acts on one row:
 
 **Missed:** the first question after a pause reads up to 32 MiB of ledger, and in a new process with code that is not compiled yet. An archive in a bucket was not timed, and adds a round trip for each file that is opened.
 
+**Not shown:** that reading leaves the orders' p99 alone. The one trial was small, on a host with a load near 90: 3,000 orders a second, alternately without and with 100 reads a second.
+The p99 was 12.7 and 6.9 ms without them, and 20.9 and 23.1 ms with them. The reads themselves took 36 to 43 ms at the p99 over HTTP. Only a quiet host can say whether the readers merely competed for its cores.
+
 ## Through faults
 
 Two readers asked both gateways for random pages while `bench` sent 6,000 requests a second for 200 s. Each twin of settlement was killed, then both with half of the index's files deleted, and a gateway, a shard's twin and a funds member.

@@ -59,7 +59,7 @@ class ReleasedBackupsTest extends ReleasedFixture {
 
     /** The archive's backup is from before nearly all trades, so they come from the archived log. */
     @ParameterizedTest
-    @ValueSource(strings = {"0.6.0-SNAPSHOT.zip", "0.6.0.zip"})
+    @ValueSource(strings = {"0.6.0-SNAPSHOT.zip", "0.6.0.zip", "0.7.0.zip"})
     void anArchiveRestores(String release) throws IOException {
         unpack(ReleaseSample.FOLDER.resolve(release));
         Path restored = work.resolve("restored");

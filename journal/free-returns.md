@@ -113,6 +113,6 @@ That may keep it from catching up. Nothing was changed, since it was not reprodu
 | After the last restart | 61 | Not traced there. On a crowded host the same moment was the command's entry in the operators' log, which had each gateway link code for 20 to 30 ms |
 
 The start-up cache's rehearsal now has an operator's action and a client that resumes, so that neither links code. That has not been timed.
-Warming up a gateway that `restart` starts is built in `a83b6466`, and was left out since it had not been timed. It takes up to 9 s for each, and should bring those 49 ms to about 15.
+`restart` now also warms up each gateway that it starts, which takes up to 9 s. In one pair of runs on the idle host, with `restart` under `bench`, that brought the longest gap from 52 ms to 23, and the p99 from 5.6 to 3.1.
 Release 0.6.0's `rolling-upgrade` to `7c8ba86b`, back and forward again, had a longest gap of 131 ms and no refusal, in one run. That includes 0.6.0's own hand-overs, and its rolling restart alone had 211.
 

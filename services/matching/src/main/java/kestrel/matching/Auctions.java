@@ -12,23 +12,41 @@ import kestrel.state.PairRegistry;
 import kestrel.state.Rules;
 
 /**
- * Begins, suspends and ends auctions. It acts only ahead of a request or a {@link Prompt} for the pair, so funds always has
- * something to wait for. An uncross that outlasts its entry keeps that waiting, and so all the shard's later input.
+ * Moves a shard's pairs into and out of auctions. In an auction a book collects orders without trading them. It ends
+ * with an <em>uncross</em>, which trades all the orders that cross at one price.
  *
- * <p>Each step returns false if the entry is full first. The same call is then the first thing in the next entry.
+ * <p>Nothing here happens by itself. A pair's {@link Phase} is brought up to date just before its next request, or when
+ * funds sends a {@link Prompt} for it. So every uncross belongs to some input that funds knows to be unanswered, and a
+ * read of balances can wait for its trades.
+ *
+ * <p>An uncross goes through these steps:
+ *
+ * <ol>
+ *   <li>Orders whose expiry time has come are ended.
+ *   <li>{@link PriceSearch} finds the price that trades the most.
+ *   <li>{@link UncrossOverflows} ends an order whose fills would be worth more than 63 bits hold. If there is one, the
+ *       price is sought again.
+ *   <li>The price is announced, and {@link Uncross} makes the trades.
+ *   <li>The pair reopens, and {@link Cascade} enters the stops that the trades triggered.
+ * </ol>
+ *
+ * <p>One entry of the shard's log holds only so much work (see {@link WorkBudget}), and an uncross can need many
+ * entries. So each method that does such work returns false if the entry fills up first. The caller then makes the same
+ * call at the start of the next entry, and all the shard's later input waits meanwhile.
  */
 final class Auctions {
-    // Of the uncross that is under way.
+    // The fields of progress, which describe the uncross that is under way.
     private static final int STAGE = 0;
     private static final int START_MICROS = 1;
     private static final int PRICE = 2;
     private static final int PAIR = 3;
 
+    // The values of the field STAGE.
     private static final int NOT_BEGUN = 0;
     private static final int PRICING = 1;
     private static final int TRADING = 2;
 
-    /** Comes between pricing and trading. */
+    /** The check for overflows. It comes between pricing and trading, whatever the numbers suggest. */
     private static final int CHECKING = 3;
 
     private final Rules rules;
@@ -43,7 +61,10 @@ final class Auctions {
     private final Uncross uncross;
     private final Cascade cascade;
     private final WorkBudget budget;
+
+    /** Kept in the shard's paged memory, so that a snapshot between two entries has it. */
     private final LongArray progress;
+
     private long nowMicros;
 
     Auctions(
@@ -79,17 +100,20 @@ final class Auctions {
         nowMicros = micros;
     }
 
-    /** If so, no order may expire, since that was judged at the start. */
+    /**
+     * Whether an uncross has begun and not ended. No order may expire meanwhile, since its price counts on the book as
+     * it was.
+     */
     boolean isUncrossing() {
         return progress.get(STAGE) != NOT_BEGUN;
     }
 
-    /** When the uncross began that is under way, or zero. */
+    /** When the uncross that is under way began, or zero if there is none. */
     long uncrossMicros() {
         return isUncrossing() ? progress.get(START_MICROS) : 0;
     }
 
-    /** Whether the pair is amid the trades of an uncross, at {@link #price}. */
+    /** Whether the pair's uncross has announced its {@link #price}, and has yet to finish its trades. */
     boolean hasReportedUncross(int pair) {
         return progress.get(STAGE) == TRADING && progress.get(PAIR) == pair;
     }
@@ -98,15 +122,20 @@ final class Auctions {
         return progress.get(PRICE);
     }
 
+    /** Brings the phase of the request's pair up to date. Returns true once the request may be matched. */
     boolean prepareFor(Request request) {
         Pair pair = pairs.get(request.pair);
         if (!phases.collects(pair.id()) && pair.state() != PairState.AUCTION) {
             return true;
         }
-        // An order that joins may meet any of its account's, however deep in the book.
+        // In an auction, the self-trade rule holds a new order against all of its account's, however deep they lie.
+        // So those that have expired must leave the book first.
         return follow(pair, false) && (request.cancels() || !phases.collects(pair.id()) || expiries.endAllDue());
     }
 
+    /**
+     * Brings the prompt's pair up to date, and sets any reference price that it has. Returns true once that is done.
+     */
     boolean take(Prompt prompt) {
         // The stops that follow an uncross may trip the breaker again, and the same prompt must not end that pause too.
         if (prompt.endsPause() && rules.endPausesInHalts() && !cascade.isUnderWay()) {
@@ -122,6 +151,10 @@ final class Auctions {
         return true;
     }
 
+    /**
+     * Moves the book to the phase that the pair's state and its breaker's pause call for. The way back to continuous
+     * trading is an uncross.
+     */
     private boolean follow(Pair pair, boolean endsPause) {
         Phase phase = phases.of(pair.id());
         Phase next = phase.next(pair.state(), endsPause || nowMicros >= phases.pauseEndMicros(pair.id()));
@@ -133,6 +166,7 @@ final class Auctions {
         return true;
     }
 
+    /** Begins an uncross, or goes on with the one under way. A price of zero means that nothing crosses. */
     private boolean uncross(Pair pair) {
         if (progress.get(STAGE) == NOT_BEGUN) {
             if (!expiries.endAllDue()) {
@@ -157,7 +191,10 @@ final class Auctions {
         return cascade.followUncross(pair.id(), price);
     }
 
-    /** Finds a price at which no order overflows, and announces it. */
+    /**
+     * Settles on the uncross's price and volume, and announces them. Each order that would overflow changes the book as
+     * it ends, so the search then starts again.
+     */
     private boolean fixTerms(Pair pair) {
         while (progress.get(STAGE) == CHECKING || findPrice(pair)) {
             Indication terms = search.result(limits.reference(pair.id()));
@@ -183,6 +220,7 @@ final class Auctions {
         return false;
     }
 
+    /** Runs the search for the price to its end, and then starts the check for overflows. */
     private boolean findPrice(Pair pair) {
         while (search.step()) {
             budget.spend(WorkBudget.REQUEST);
@@ -197,6 +235,9 @@ final class Auctions {
         return true;
     }
 
+    /**
+     * Returns the pair to continuous trading. The breaker's window starts afresh, with the uncross as its only trade.
+     */
     private void reopen(Pair pair, long price) {
         breakers.clear(pair);
         if (price != 0) {

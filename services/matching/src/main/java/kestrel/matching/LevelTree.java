@@ -6,40 +6,64 @@ import static kestrel.state.RecordTable.setField;
 import kestrel.state.LongArray;
 import kestrel.state.RecordTable;
 
-/** Keeps each ladder's nodes in order of rank, as an AVL tree. It has two fields of each node, and one of each ladder. */
+/**
+ * Sorts the price levels of each side of each book, so that the next best price is found in logarithmic time.
+ *
+ * <p>As in {@link Levels}, a <em>ladder</em> is one side of one pair's book, and a <em>rank</em> is a price, negated
+ * for bids, so the lowest rank is the best on either side. Each ladder has an AVL tree of its own, ordered by rank. A
+ * node is one price level, or one page of neighbouring levels.
+ *
+ * <p>Nodes are not objects, but rows of a table in paged memory, named by their slot numbers. {@code NONE} stands for
+ * no node. {@link Levels} makes and frees the rows, and this class only links them, through the fields
+ * {@link #CHILDREN} and {@link #HEIGHT} of a node and {@link #ROOT} of a ladder.
+ *
+ * <p>A node has no link to its parent. So a change notes its way down from the root in {@link #path}, and then
+ * rebalances back up along that.
+ */
 final class LevelTree extends AvlTree {
+    /** The field of a node with both children's slots: the left in its high 32 bits, and the right in its low ones. */
     static final int CHILDREN = 2;
+
+    /** The field of a node with the height of its subtree, which is 1 for a leaf. */
     static final int HEIGHT = 3;
+
+    /** The field of a ladder with the slot of its tree's root. */
     static final int ROOT = 0;
 
-    // Where in the field CHILDREN each is. Choosing by a shift spares a descent its unpredictable branches.
+    // A side is the shift that brings that child to the low half of CHILDREN. A descent can so pick a child by
+    // arithmetic, where a branch would be mispredicted half of the time.
     private static final int LEFT = Integer.SIZE;
     private static final int RIGHT = 0;
 
-    /** More than the height of an AVL tree of as many nodes as there can be slots. */
+    /** An AVL tree of 2^31 nodes, the most that slots can number, is lower than this. */
     private static final int MAX_DEPTH = 48;
 
-    /** The way down from a root: each node, and the side taken from it. It means nothing between calls. */
+    /**
+     * The steps from a root down to the place of a change. Each packs a node (high half) and the side taken from it
+     * (low half). It is scratch space, and means nothing between calls.
+     */
     private final long[] path = new long[MAX_DEPTH];
 
     private final RecordTable nodes;
     private final LongArray ladders;
 
-    /** A node's second key is its rank. */
+    /** The second key of each row of {@code nodes} must be its rank. */
     LevelTree(RecordTable nodes, LongArray ladders) {
         this.nodes = nodes;
         this.ladders = ladders;
     }
 
+    /** The ladder's best node, or {@code NONE} if it is empty. */
     int first(int ladder) {
         return root(ladder) == NONE ? NONE : leftmost(root(ladder));
     }
 
+    /** The next worse node, or {@code NONE}. */
     int next(int ladder, int node) {
         return right(node) != NONE ? leftmost(right(node)) : after(ladder, rank(node));
     }
 
-    /** The first node of a higher rank, if any. */
+    /** The best node whose rank is above this one, or {@code NONE}. */
     int after(int ladder, long rank) {
         int found = NONE;
         int node = root(ladder);
@@ -54,11 +78,13 @@ final class LevelTree extends AvlTree {
         return found;
     }
 
+    /** Links in a new row, whose rank no node of the ladder has. */
     void add(int ladder, int node) {
         nodes.set(node, HEIGHT, 1);
         rebalance(ladder, descend(ladder, rank(node), NONE), node);
     }
 
+    /** Unlinks a node. The caller frees its row. */
     void remove(int ladder, int node) {
         int depth = descend(ladder, rank(node), node);
         if (right(node) == NONE) {
@@ -68,14 +94,18 @@ final class LevelTree extends AvlTree {
         }
     }
 
-    /** As {@link #remove}, for the node of the lowest rank. Returns the one that is the first now, if any. */
+    /**
+     * Unlinks the ladder's best node, and returns the new best, or {@code NONE}. A sweep does this for each level that
+     * it empties, so one descent serves for both.
+     */
     int removeFirst(int ladder) {
         int depth = 0;
         int node = root(ladder);
         for (; left(node) != NONE; node = left(node)) {
             path[depth++] = IntPair.of(node, LEFT);
         }
-        // With no left child, its right one can only be a leaf.
+        // The node has no left child, so by the AVL rule a right one is a leaf. That is the next best, or else the
+        // parent is.
         int leaf = right(node);
         int next = leaf != NONE || depth == 0 ? leaf : IntPair.high(path[depth - 1]);
         if (leaf == NONE) {
@@ -86,16 +116,21 @@ final class LevelTree extends AvlTree {
         return next;
     }
 
-    /** The longest path through the ladder's tree. */
+    /** The height of the ladder's tree. */
     int depth(int ladder) {
         return height(root(ladder));
     }
 
-    /** Fills the path to where a rank is or belongs, and returns its length. */
+    /**
+     * Walks from the root toward a rank, notes the steps in {@link #path}, and returns how many they are.
+     *
+     * @param end the node that has the rank, or {@code NONE} to find where a new one belongs
+     */
     private int descend(int ladder, long rank, int end) {
         int depth = 0;
         for (int node = root(ladder); node != end; depth++) {
-            // A ladder's ranks have one sign, so this cannot overflow.
+            // The difference's sign bit, spread over the word, gives LEFT for a lower rank and otherwise RIGHT.
+            // A ladder's ranks all have one sign, so the difference cannot overflow.
             int side = (int) ((rank - rank(node)) >> (Long.SIZE - 1)) & LEFT;
             path[depth] = IntPair.of(node, side);
             node = (int) (nodes.get(node, CHILDREN) >>> side);
@@ -103,7 +138,10 @@ final class LevelTree extends AvlTree {
         return depth;
     }
 
-    /** Gives the place of the node at the end of the path to the first one in its right subtree. */
+    /**
+     * Removes a node that has a right child, and to which the first {@code nodeDepth} steps of the path lead. The next
+     * node in order takes its place, and leaves its own place to its right child.
+     */
     private void passToSuccessor(int ladder, int nodeDepth, int node) {
         int depth = nodeDepth + 1;
         int successor = right(node);
@@ -122,7 +160,10 @@ final class LevelTree extends AvlTree {
         rebalance(ladder, depth, orphan);
     }
 
-    /** Hangs a subtree at the end of the path. Most changes are absorbed near it, and the nodes above need no write. */
+    /**
+     * Hangs a subtree where the path's first {@code length} steps end, and restores the balance from there upward. It
+     * stops at the first node that keeps its place and height, since nothing above that changes.
+     */
     private void rebalance(int ladder, int length, int subtree) {
         int top = subtree;
         for (int depth = length - 1; depth >= 0; depth--) {
@@ -137,12 +178,13 @@ final class LevelTree extends AvlTree {
         ladders.set(ladder, ROOT, top);
     }
 
+    /** The {@link #CHILDREN} of a step's node, with this child on the side that the step took. */
     private long childrenWith(long step, int child) {
         int side = IntPair.low(step);
         return (nodes.get(IntPair.high(step), CHILDREN) & ~(0xFFFF_FFFFL << side)) | (long) child << side;
     }
 
-    /** Joins two subtrees whose heights differ by at most two, and returns the top of the result. */
+    /** Puts two subtrees under a node, and rotates if their heights differ by two. Returns the top of the result. */
     private int balance(int node, int left, int right) {
         int leftHeight = height(left);
         int rightHeight = height(right);

@@ -24,15 +24,31 @@ import kestrel.checker.spread.SpreadListings;
 import kestrel.checker.spread.Workers;
 
 /**
- * Runs one machine's stages of a spread check, each on a thread.
+ * One machine's part, or <em>share</em>, of a check that is too much work for one machine. The {@link Division} says
+ * which stages each share has, and this runs each of them on a thread. Data flows through streams, which may cross
+ * machines:
  *
- * <p>The stages go through the record in rounds of equal time. A pair stage ends a round by sending a chunk to every account stage,
- * and an account stage takes a chunk from every pair stage. So no stage runs further ahead than its streams' buffers hold, and any
- * backlog stays with the recordings. Both sides go in the order of the stages' numbers, so they cannot deadlock, however little a
- * stream holds.
+ * <ol>
+ *   <li>Each thread that sends load makes a <em>recording</em> of what it sent and got back.
+ *   <li>A {@link PairStage} reads its pairs' part of every recording, and replays those requests on books of its own.
+ *       It passes their <em>effects</em> on balances to the account stages.
+ *   <li>An {@link AccountStage} reads its accounts' effects from every pair stage, and checks their balances and locks.
+ *   <li>At the end, the machine that directs the check sends the venue's final <em>listings</em> of balances, orders
+ *       and trades. The share compares them with its stages' state, and the result is its {@link Tally}.
+ * </ol>
+ *
+ * <p>The stages keep in step by <em>rounds</em>, each of which covers the same length of recorded time. A pair stage
+ * ends a round by sending one chunk to every account stage, and an account stage takes one chunk from every pair stage.
+ * A chunk carries a <em>horizon</em>: the time before which its sender has no more effects to send.
+ *
+ * <p>So no stage runs further ahead than its streams' buffers hold, and any backlog stays with the recordings. Writers
+ * and readers both go in the order of the stages' numbers, so they cannot deadlock, however little a stream holds.
  */
 public final class CheckerShare implements Share {
-    /** A pair stage takes this much of each recording in turn. More would leave reports waiting, outside the processor's cache. */
+    /**
+     * A pair stage reads this much time from one recording before it turns to the next. With more, reports would wait
+     * so long for those of other recordings that they would leave the processor's cache.
+     */
     private static final long STEP_MICROS = 1_000;
 
     static final long ROUND_MICROS = 20 * STEP_MICROS;
@@ -44,15 +60,25 @@ public final class CheckerShare implements Share {
     private final Outlets outlets;
     private final Violations violations = new Violations();
     private final Workers workers = new Workers();
+
+    /** For each pair stage, the recorded time up to which it has read. The slowest is the share's progress. */
     private final List<AtomicLong> cuts = new ArrayList<>();
+
     private final AtomicInteger stagesLeft;
     private final CompletableFuture<Tally> tally = new CompletableFuture<>();
 
-    // Each thread makes its own stage, so that no two stages share a cache line. Guarded by this object.
+    // The stages that have finished, guarded by this object. Each is made by its own thread, so that no two share a
+    // cache line, and is put here at its end.
     private final List<PairStage> pairStages = new ArrayList<>();
     private final Map<Integer, AccountStage> accountStages = new HashMap<>();
 
-    /** Starts the threads. They end with their streams. */
+    /**
+     * Starts the threads, each of which ends when its input does.
+     *
+     * @param share this share's number in the division
+     * @param inlets opens the streams that its stages read
+     * @param outlets opens the streams that they write
+     */
     public CheckerShare(List<Pair> pairs, Division division, int share, Inlets inlets, Outlets outlets) {
         this.division = division;
         this.inlets = inlets;
@@ -79,6 +105,7 @@ public final class CheckerShare implements Share {
         return new Status(tick, violations.count());
     }
 
+    /** Waits in short spells, so that it throws if a thread has failed, where a plain wait would never end. */
     @Override
     public Tally tally() {
         while (!tally.isDone()) {
@@ -90,6 +117,10 @@ public final class CheckerShare implements Share {
         return tally.join();
     }
 
+    /**
+     * A pair stage's thread. In each round it replays the recordings up to a later time, the <em>cut</em>, and sends
+     * the effects. Its last chunks have the horizon {@link Packer#ENDED}.
+     */
     private void checkPairs(int index, List<Pair> pairs, AtomicLong reached) throws IOException {
         Packer[] effects = new Packer[division.accountStages()];
         OutputStream[] streams = new OutputStream[effects.length];
@@ -127,6 +158,10 @@ public final class CheckerShare implements Share {
         stagesLeft.decrementAndGet();
     }
 
+    /**
+     * An account stage's thread. In each round it checks up to the earliest of the pair stages' horizons, since only
+     * before that has it every effect.
+     */
     private void checkAccounts(int index, AccountStage.Room room) throws IOException {
         Unpacker[] sources = new Unpacker[division.pairStages()];
         for (int from = 0; from < sources.length; from++) {
@@ -149,7 +184,10 @@ public final class CheckerShare implements Share {
         stagesLeft.decrementAndGet();
     }
 
-    /** The director opens the listings only once every stage has finished. */
+    /**
+     * Compares the venue's final listings with the stages' state. Opening their stream waits for the director, which
+     * sends them only once every stage has finished.
+     */
     private void reconcile(int share) throws IOException {
         InputStream listings = inlets.open(Route.listings(share));
         Reconciliation state;

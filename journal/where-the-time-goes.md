@@ -1,8 +1,8 @@
 # Where the time goes
 
-**Two million a second is held for ten minutes, with a standby and every answer checked. The latency is not within twice the limit:** the median is 31 to 40 ms, where the quickest chain that does no work takes 8 to 12.
-A zone's loss still costs seconds, and neither 20 million accounts nor 100,000 connections kept their rate.
-[What stands in the way](#what-stands-in-the-way) is at the end.
+**Two million a second is held for ten minutes, with a standby and every answer checked, but only with scheduled backups off. The latency is not within twice the limit:** the median is 31 to 46 ms, where the quickest chain that does no work takes 8 to 12.
+A zone's loss costs a gap of 0.6 s. A venue of 500 machines trades and passes the replay storm. Neither 20 million accounts nor 100,000 connections kept their rate.
+[The release's runs](#the-releases-runs) and [what stands in the way](#what-stands-in-the-way) are at the end.
 
 ## The question
 
@@ -145,18 +145,9 @@ The gap is near its aim of 120 ms, and the slow spell misses its 0.5 s.
 - Nearly every request is a packet. A gateway took 28,000 to 52,000 segments a second, had under half a core idle, and its threads waited for one for 30 to 45% of the time. The senders were saturated too. Funds was at about 20%.
 - That run, and a second for 100,000 a second, ended when one of `bench`'s WebSockets was [told `session_taken`](bugs/abandoned-logon-takes-a-websockets-session.md). The second had yet to send an order. Neither reached its closing checks.
 
-## What stands in the way
+## The release's runs
 
-1. **Stolen time.** A tenth to a sixth of all cores is stolen, and single machines lose 60% for minutes. Inside the cluster a slow copy is passed over. A generator has no twin, and a partition's second gateway cannot take its first one's load cheaply. The slowest 1% spend 208 of their 247 ms on those two ways.
-2. **Packets.** More cores are in the kernel than compute, and half are idle. Six paces gave the same median, and so did spinning at 300,000. An idle hop takes about 1 ms here, and a result takes eight.
-3. **A gateway's loop,** at 57% for 250,000 a second. Without a zone one carries 500,000, at 70% before anything is stolen. Three for each partition would give slack, for 16 more cores.
-4. **The check of the busiest pair** is one thread, which took 0.4 to 0.6 of the rate. Its profile is flat, and mostly misses in hash maps.
-
-A thousand machines were not tried, and 250 namespaces were not run again.
-
-## The questions for the release
-
-Each was written before its machines were borrowed.
+Each question was written before its machines were borrowed. Every figure is from one run, and none is of the release's last commit. They took 527 core-hours.
 
 1. **On the manual's eleven machines at 300,000 a second, how does the release compare with the floor and with 0.6.0, how often do leaders change in ten calm minutes, and what do a zone's loss and return cost?**
    One host has no tunnel, no stolen time and no real zones. It takes the eleven and a twelfth for `bench`, and both releases run on the same ones in turn.
@@ -167,3 +158,102 @@ Each was written before its machines were borrowed.
 3. **At 2 million a second on the layout of `init --rate`, with a standby: what do a zone's loss and return cost now, do the other accounts notice a partition's loss, and does the venue still collapse when clients list every gateway?**
    It takes that layout twice, ten generators, three checkers and a director. A short run with both cuts comes first, and then the ten minutes.
 4. **Do 100,000 connections carry 300,000 a second, and come back after a gateway's kill?** One host cannot generate them. It takes eight gateways, since a process here may open 20,000 files.
+
+### Eleven machines
+
+Each build ran for 800 s: ten calm minutes, and then four cuts of a zone for 15 s. Both passed their checks, with no refusal.
+
+| | Seed | p50 / p99, cuts included | Changes of leader in calm | Longest gap when the leader's zone is cut | At its return |
+|---|---|---|---|---|---|
+| `8230a284` | 320086949 | 14 / 56 | Three: an election after 44 ms of silence, and two hand-overs | 82; 65; 128; 72 | 64; 255; 101; 45 |
+| 0.6.0 | 538697046 | 14 / 143 | One hand-over | 236; 201; 275. One cut missed the leader | 35; 138; 147 |
+| The floor, before and after each | | 9 / 52, 18 / 56; 20 / 74, 9 / 50 | | | |
+
+- **The median is 0.8 to 1.6 times the floor, and the p99 1.0 to 1.1,** for an aim of 1.3. The floor itself moved twofold within minutes, so the aim is neither shown nor missed. 0.6.0's p99 comes from a few bad seconds in calm, and is no gain to claim. Other machines were busy with a rehearsal for the first half of its run.
+- **A zone's loss meets 120 ms in three cuts of four.** No second's median passed 20 ms at a cut, and a calm 5 s has a longest gap of 65 at the median.
+- **A return cost more than any cut, once.** A second after it, the leader was found to have a slow disk and handed over, while the returned member was catching up. The other three returns moved no lead.
+- **Calm has elections,** more than in 0.6.0, where the aim is none. These machines stand still for over 40 ms.
+
+### 500 machines
+
+**1,000 machines were not run.** First, 250 namespaces passed with no violation (seed 758714381). Their start took 110 s and their storm 72, both bound by the 32 cores.
+A rehearsal with 1,000 processes on 32 machines, which it overloaded, also traded with no violation (204551512).
+
+The run, at `cbf9d63d`'s code with default settings, had 470 matching machines of one core for 235 shards, and 960 pairs. The 22 relays and settlement had two cores, and funds, the gateways and the spare four. `bench` ran on the spare's machine.
+It sent 100,000 a second for 200 s with `--chaos-checks` (781741131). There was no violation in 21 million requests, and the audit passed. A calm second had a p50 of about 25 ms and a p99 of 55, and gaps of 85 to 313.
+
+| | Longest gap, ms | Refusals |
+|---|---|---|
+| Kills: the leader; a gateway; a relay and nine matching processes; a settlement twin | 217; 135; 267; 150 | None |
+| A zone of 168 machines, without the leader, is cut off for about 20 s; it returns | 366; 900 | None |
+| **All 470 matching processes are killed and started.** Half were live after 6.1 s, and **the last after 10.2**, for a limit of 15. No book was deep | 9,656 | 2 million |
+
+**The peak of 300,000 a second is not shown there** (466872901). It was carried for 12 s, and then fell by half, with `bench`'s own checker at 97% of a core and its senders waiting for it. That machine was too small. A second storm in that run took 9.3 s, with no violation.
+
+What grew faster than the machines:
+
+| | |
+|---|---|
+| A member's count of the matching processes' memory | With their square: half of its loop's work at 1,000 processes. [Fixed](bugs/funds-counted-every-shard-for-every-process.md) before the run, whose leader's profile no longer shows it |
+| Choosing a process for a twin | With their square too, and it caused all five of the run's needless elections. [Fixed](bugs/replacing-a-twin-stalled-the-leader.md) afterwards |
+| What a zone's loss takes with it | [Other zones' relays](bugs/a-zones-loss-took-other-zones-relays.md). Fixed before the run |
+| Links, when relays are starved | In the rehearsal each member had 500 sockets, since links then go directly. In the run it had 59 |
+| The chance that an audit is overtaken | Among hundreds of copies one is always moving or trimming. It started again twice, of the three times that it may |
+
+The rest grew with the machines or more slowly. An idle matching process takes 9% of a core, 150 MiB and 430 packets a second. At 100,000 a second, the loops of the leader and the gateways are 61 to 66% busy, which is more than eleven machines need for 300,000.
+
+### Two million a second
+
+The layout was that of `init --rate 2000000`, with ten generators of 6 cores. Clients listed all gateways, and [kept to their own](dedicated-gateways.md). **That collapse did not come back** in three runs with a zone's loss.
+
+| Run | Seed | Seconds | p50 / p99 | The floor's four chains | |
+|---|---|---|---|---|---|
+| `fe4bbca9`, 122 cores, a backup every two minutes, no standby | 409782641 | 100 | 62 / 14,418 | | Ended before its closing checks |
+| The same with a standby | 928892049 | 630 | 59 / 24,003 | 16 to 36 / 66 to 120 | **Failed:** trading stopped twice, and the switch was refused |
+| `a706d3e1`, 128 cores, no backups, with a standby | 393825766 | 630 | 45 / 2,353 | 9 to 58 / 33 to 132 | Held. 1.3 billion requests were checked and the new site audited, with no violation |
+
+**The failed run.** The short interval was meant to keep the archives within the machines' 24 GB, and was a mistake.
+
+- A backup at this rate copies about 10 GB of logs, and took eight and a half minutes. Nothing is trimmed meanwhile, so the order log filled its budget in 287 s, and all orders were refused for 18 s. A matching process did the same later, for about 40 s, while its twins were moving.
+  `82413c4d` now ends the hold sooner, and has not run on machines. **No run shows that a backup at this rate finishes without harm.**
+- The standby's settlement twins filled their own disks with backups, and stopped. So it could not be promoted. That is not fixed.
+- Twins of degraded machines were moved, to a spare and a settlement machine of only 2 cores among others, which added load. The spare must be as large as a matching machine, as `init --rate` has it.
+- Its 1.26 billion requests had no wrong answer. `bench` still failed, since its audit gave up a second before a moved twin had copied its 5 GB of log. The audit passed when it was run by hand.
+
+**Refusals after a zone's return.** In both runs with backups, one or two partitions were refused `overloaded`, or fell to half their rate, for about 16 s from 8 s after the return. The run without backups had none of that.
+The cause is not known. By reading, a leader's feedback that is 200 ms behind counts as a replay, and then shares one piece a turn with every consumer that has been away, on a matching loop that is saturated. `3ab6dfc8` exempts it. That was never run, and is not in the release.
+
+**The run that held** is not the target's run as asked, since it had 128 cores and no backups.
+
+| | Got | Aim |
+|---|---|---|
+| The median second of the first five minutes | 46 / 151 | Twice the floor: **missed,** at five times its quickest median |
+| The standby's lag | 28 to 36 ms at the median, and 4.9 s at most | |
+| A zone with two leaders is cut off for 15 s | Elections after 24 and 41 ms of silence, and no refusal. The longest gap was 607 ms in one partition, and 316 in the others. The p99 stayed high for 18 s | 200 ms and 1 s: **missed** |
+| It returns | A gap of 328 ms, and no lead moved for 16 s. It was 5.8 s before `704845eb` | |
+| A partition is cut off for 4 s, twice: the others' longest gap | 234 and 425 ms, with no refusal. In the seconds before, it was 357 and 290 | 150 ms: **missed,** as it is with no fault |
+| Changes of leader in five calm minutes | 13 | None: **missed** |
+| The planned switch, at the full rate | 4.7 s for the command, a gap of 3.3 s, 21,000 refusals, and nothing lost. The p99 was still over 2 s when the run ended, 25 s later | |
+
+In calm, 23 of the 128 cores computed, 28 were in the kernel, 23 were stolen and 53 were idle. The six matching loops ran for 59 to 74% of the time, and waited for a core for another 7 to 19.
+
+### 100,000 connections again
+
+**Missed.** At `a706d3e1`, with eight gateways of 8 cores, the small layout's other machines, TLS, and half of the connections WebSockets. All connected within 40 s, and a gateway took 2 GiB for about 15,500 sockets, standby connections included.
+
+| Offered | Seed | |
+|---|---|---|
+| 150,000 a second | 133598026 | Held for 50 s at 21 / 130 ms, for a limit of 15. A gateway was killed: the longest gap was 1.4 s, and **all were back after 1.2 s**, for a limit of 3. No refusal or violation. 1,063 requests were rejected, which the checker accepted and which is not explained |
+| 300,000 a second | 410297534 | Reached, and then **it collapsed with no fault**, to under 60,000 a second with gaps of 30 s. Not checked: `bench` ended when a WebSocket was told of a `gap` |
+
+The funds leader gave way first. On its 4 cores, its loop ran for 69% of the time and waited for a core for 22, and its decider for 65 and 16. Once a backlog had grown for half a minute, the lead moved four times in 9 s, and clients dialled again faster than gateways shook hands.
+The gateways then reached the 20,000 open files that these machines allow. Even before that, each took 60,000 to 80,000 packets a second, and the one thread of its tunnel was over 70% busy. Funds on 8 cores was not tried.
+
+## What stands in the way
+
+1. **Stolen time.** A tenth to a sixth of all cores is stolen, and single machines lose 60% for minutes. Inside the cluster a slow copy is passed over. A generator has no twin, and a partition's second gateway cannot take its first one's load cheaply. The slowest 1% spend 208 of their 247 ms on those two ways.
+2. **Packets.** More cores are in the kernel than compute, and half are idle. Six paces gave the same median, and so did spinning at 300,000. An idle hop takes about 1 ms here, and a result takes eight.
+3. **A gateway's loop,** at 57% for 250,000 a second. Without a zone one carries 500,000, at 70% before anything is stolen. Three for each partition would give slack, for 16 more cores.
+4. **The check of the busiest pair** is one thread, which took 0.4 to 0.7 of the rate. Its profile is flat, and mostly misses in hash maps.
+5. **The matching loops** have no slack for a twin's catching up or a backup, and a twin on a machine that loses a third of its time falls seconds behind. Eight or nine matching machines were not tried.
+6. **A backup copies gigabytes of logs, and holds them meanwhile.** At 2 million a second it takes longer than the order log's disk budget lasts.

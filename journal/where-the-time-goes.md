@@ -164,3 +164,6 @@ Each was written before its machines were borrowed.
    One host holds a quarter of them, and its storm only shows how 32 cores start 220 JVMs. The scripts are first tried with 1,000 processes on 32 machines, since a mistake on 1,000 costs eight times as much.
    Before that, 250 namespaces must pass. They overloaded the shared development host, so they take one borrowed machine of 32 cores.
    The provider refused clusters of more than 500 machines, so the question is put to 500.
+3. **At 2 million a second on the layout of `init --rate`, with a standby: what do a zone's loss and return cost now, do the other accounts notice a partition's loss, and does the venue still collapse when clients list every gateway?**
+   It takes that layout twice, ten generators, three checkers and a director. A short run with both cuts comes first, and then the ten minutes.
+4. **Do 100,000 connections carry 300,000 a second, and come back after a gateway's kill?** One host cannot generate them. It takes eight gateways, since a process here may open 20,000 files.

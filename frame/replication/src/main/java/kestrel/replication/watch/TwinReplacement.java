@@ -2,7 +2,10 @@ package kestrel.replication.watch;
 
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.function.ToIntFunction;
 import java.util.stream.Collectors;
@@ -134,21 +137,25 @@ public final class TwinReplacement {
         List<String> relays = Relays.of(spec);
         String survivor = holders.get(1 - copy);
         // A release up to 0.4.0 could give a twin to a process that had been removed.
+        Optional<ProcessSpec> other = spec.find(survivor);
         ToIntFunction<ProcessSpec> closeness =
-                process -> spec.find(survivor).map(process::closeness).orElse(0);
+                process -> other.map(process::closeness).orElse(0);
+        Map<String, Integer> loads = new HashMap<>();
         List<String> changed = new ArrayList<>(holders);
+        // Asking whether one has the memory goes through all the others, on the leader's loop. So the best are asked first.
         spec.processes().stream()
                 .filter(process -> process.role() != Role.FUNDS && process.role() != Role.GATEWAY)
                 .filter(process -> health.isPresent(process.name()) && !holders.contains(process.name()))
-                .filter(process -> health.clusterMemory()
-                        .shortfall(twins, service, process.name())
-                        .isEmpty())
                 .filter(wanted.and(process -> !health.isDiskFull(process.name())))
-                .min(Comparator.comparingInt(closeness)
+                .sorted(Comparator.comparingInt(closeness)
                         .thenComparing(process -> health.isDegraded(process.name()))
                         .thenComparing(process -> relays.contains(process.name()))
                         .thenComparing(process -> placement.isReserved(process.name()))
-                        .thenComparingInt(process -> placement.load(process.name())))
+                        .thenComparingInt(process -> loads.computeIfAbsent(process.name(), placement::load)))
+                .filter(process -> health.clusterMemory()
+                        .shortfall(twins, service, process.name())
+                        .isEmpty())
+                .findFirst()
                 .ifPresent(process -> {
                     changed.retainAll(List.of(survivor));
                     changed.add(copy, process.name());

@@ -10,6 +10,7 @@ import kestrel.pipeline.health.StageMarks;
 import kestrel.pipeline.mesh.Link;
 import kestrel.pipeline.mesh.MessageType;
 import kestrel.pipeline.mesh.SendPacer;
+import kestrel.pipeline.spec.Role;
 import kestrel.platform.Agent;
 import kestrel.platform.RarePath;
 import kestrel.protocol.Decoder;
@@ -43,6 +44,9 @@ final class Subscription {
     private final Source source;
     private final Log log;
     private final boolean active;
+    /** A leader refuses orders while it lacks their shard's results, so its stream takes no turns with those that have been away. */
+    private final boolean isFeedback;
+
     private final SendPacer entryGate;
     private final SendPacer progressGate;
 
@@ -96,6 +100,7 @@ final class Subscription {
         spec = terms.spec();
         grantedBytes = terms.window();
         active = grantedBytes > 0;
+        isFeedback = spec.lane() == StreamSpec.WHOLE && !isMember(host.mesh().self()) && isMember(link.peer());
         entryGate = link.gate(spec.paceNanos());
         progressGate = link.gate(active ? spec.progressNanos() : StreamSpec.TIP_NANOS);
         Cursor from = terms.from() == null ? new Cursor(log.end(), log.endChain()) : terms.from();
@@ -144,6 +149,10 @@ final class Subscription {
         return !log.equals(source.store().log());
     }
 
+    private boolean isMember(String process) {
+        return host.mesh().spec().find(process).filter(found -> found.role() == Role.FUNDS).isPresent();
+    }
+
     private boolean isHeld(long nowNanos) {
         return nowNanos < heldUntil;
     }
@@ -151,6 +160,7 @@ final class Subscription {
     /** Whether it is far behind, and could be sent entries now. */
     boolean wantsReplay(long nowNanos) {
         return active
+                && !isFeedback
                 && !isHeld(nowNanos)
                 && (isAtOldEntry || source.visible() - position > REPLAY_BYTES)
                 && !ended

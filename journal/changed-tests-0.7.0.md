@@ -80,9 +80,22 @@ Another model read the tests that the first had tightened, and the tests and che
 | The planted bug `tail-outlives-its-partitions` | The same bug in the new code. It was run, and `TailTest` catches it |
 | `CrowdTest.thousandsOfFollowers…`, for the known issue of one key's crowd | **Narrower:** it has binary clients, and counts packets in simulated time, where the deleted case timed 4,000 WebSockets. That case was run once more on `287435fb`, at a load of 130, and its bug did not show (4.6 ms, then 4.2) |
 | `FixTermsTest`, `FixTradingTest` | Changed by this reviewer. They expected a Reject for `MaxFloor`, which icebergs now take, and `FixIcebergsTest` covers. Both still require one for `MinQty` |
-| `LostShardTest.aRebuildDoesNotGoBackBehindAGapInTheFundsLog` | Not yet reviewed. It gains the case in which no member knows of the gap, which replaces that known issue's script. The funds cache is smaller, so that the archive is really read |
-| `QuoteSeedsTest`, `StopSeedsTest`, `TriggerSeedsTest`, `AuctionSeedsTest`, `TermsSeedsTest`; `Rivals`, `TwoSites` | Not yet reviewed. Their common lines moved to `Seeds` and `Waits`, with the same seeds, limits and checks |
-| `EndedHistoryTest`, `BrokerTest`, `ConsoleTroubleTest` | Not yet reviewed. The first two share a fixture and a helper. The last expects `degraded` where the page said `sick` |
-| `CrowdTest.thousandsOfFollowers…`, `GatewayOrderTest` | Not yet reviewed. The first keeps its cases, and repeats them at a WebSocket's cost for each copy. It still leaves out the web API's threads, so the deleted case ran again, at a load of 90: 3.9 ms before the 4,000 WebSockets, and 2.9 with them. The second expects the other partitions' gateways at the end of the list |
-| `MarketDataTest.recentTrades`; `SiteEndingsTest` | Not yet reviewed. The first also asks again after `not_ready`, which replaces a list that was cut short, and a new test requires that refusal. The second keeps its stories, and gains one: the planted bug `failed-detach-waives-the-lease` was missed, and is now caught by a lease that must run out |
-| `LedgerGapTest`, for two known issues | Not yet reviewed. It deposits where one deleted case withdrew, and loses the file with no restore. Both cases ran once more after the fix, and did not show |
+
+## The third review
+
+A third model read those that had no second reader, and every test or check that lost lines after `8230a2841`, with comments and renames set aside. It ran only what the table says.
+
+| Test | Verdict |
+|---|---|
+| `FixTermsTest`, `FixTradingTest` | As strict for tags that are not taken. No test sends a bad `MaxFloor` over FIX. Seven were sent to real processes, and each was turned down with its reason |
+| `LostShardTest.aRebuildDoesNotGoBackBehindAGapInTheFundsLog` | Stricter. It gains the case in which no member knows of the gap, and a smaller funds cache, so that the archive is really read |
+| `QuoteSeedsTest`, `StopSeedsTest`, `TriggerSeedsTest`, `AuctionSeedsTest`, `TermsSeedsTest`; `Rivals`, `TwoSites` | As strict. `Seeds` and `Waits` have their seeds, limits and checks |
+| `EndedHistoryTest`, `BrokerTest`, `ConsoleTroubleTest` | As strict. The first two share a fixture and a helper, and the last expects `degraded` where the page said `sick` |
+| `MarketDataTest.recentTrades` | **Looser in one way:** it now waits out `not_ready` too, which is the new answer while the ledger cannot vouch for the trades. A new case requires that refusal, and the whole list afterwards |
+| `ArchiveTurnsTest` | As strict. A claim is the opposite of a wait, with the same sequence, and two cases are new |
+| `FixDrainTest`, `WrongElectionsTest`, `SilenceCostTest`, `PayoutLogTest`, `PacedIoTest`, `RetentionTest` | Stricter. Each keeps its cases and gains others |
+| `CrowdTest.thousandsOfFollowers…` | Stricter. It repeats its cases at a WebSocket's cost for each copy. It still leaves out the web API's threads, so its author ran the deleted case again, at a load of 90: 3.9 ms before the 4,000 WebSockets, and 2.9 with them |
+| `SiteEndingsTest` | Stricter. It gains a lease that must run out, which catches the planted bug `failed-detach-waives-the-lease`. That had been missed |
+| `GatewayOrderTest`, and `bench`'s WebSockets | They follow the clients, which now list every gateway. A stream of `bench` waits up to 5 s longer for a gateway that its thread's other streams hear from. That changes the load of a crowd, and no check |
+| `ReleaseLoader`, `FalseGapTest`, `ZoneBalanceTest`, `SnapshotScheduleTest`, the fixtures, the planted bugs | They follow renamed or moved code |
+| `LedgerGapTest`, `AbandonedLogonTest` and `LostShardTest`, for four deleted cases of known issues | **The first is narrower:** it deposits where one case withdrew, and loses the file with no restore. The four cases were run again, and none showed its bug. The second misses [one more order of events](bugs/logon-in-an-outage-outranks-a-later-one.md) |

@@ -271,3 +271,71 @@ Nothing was found in the product. Three findings were the checks'. The first two
 | A timer of 1 s does not fire | The starved recorder read nothing from that socket for 2.7 s | Unchanged |
 
 With `-XX:ActiveProcessorCount=4`, which the recorder gives processes at low rates, none has a second thread. Runs 73010, 73014 and 73016 had those. Funds' spare thread hardly worked in the first, and was not watched in the others.
+
+## The closing check of release 0.7.0
+
+A third model that wrote none of the product ran those recorders on the frozen code, `ba7d9e0a9`. The lists and verdicts here are model-labelled.
+The recorders gained TLS, a bucket as witness, gateways for each partition, and clients that give up their logons. One host of 32 cores ran it all: the first run alone, and the others at a load of 10 to 125.
+
+**Nothing was lost, doubled or answered wrongly. One bug was found, and is open:** [a WebSocket's logon in a partition's outage outranks a later one](bugs/logon-in-an-outage-outranks-a-later-one.md).
+
+| Run | Seed | Faults | Checked | Result |
+|---|---|---|---|---|
+| 300,000 a second offered, with default settings | 74011 | 18 | 34,126 requests, beside 18 million at 287,000 a second | Passed |
+| One partition, TLS and a restore | 74012 | 13 | 20,101 requests | Passed |
+| Three partitions, six gateways and a restore | 74013 | 11 | 26,227 requests | **Failed,** twice by that bug and by nothing else |
+| Three partitions, with bad disks | 74022 | 10 | 26,066 requests | Passed |
+| Three partitions, with three machines replaced | 74023 | 5 | 18,111 requests | Passed |
+| A lost member healed onto the spare's machine, and bad disks | 74018 | 10 | 31,219 requests | Passed |
+| A split, and a restore | 74019 | 17 | 30,261 requests | Passed |
+| A standby, and a planned switch | 74014 | 9 | 22,690 requests | Passed. A `history` that began during the switch had not ended after 25 s |
+| Payouts through SeaweedFS, which is paused now and then, and two restores | 74002 | 61 | 1,700 payouts, 392 of them booked again | Passed |
+| Payouts through SeaweedFS, two partitions, a forced promotion and a restore | 74015 | 55 | 1,026 payouts | Passed |
+| Stops, `oco`s, icebergs, fee classes and relisting | 74017 | 16 | 1,939 triggers, 1,734 parts of icebergs | Passed |
+| Power loss | 74016 | 10 cuts | 98,210 fills | Passed |
+| Power loss, two partitions, with a withdrawal, a backup and a restore | 74020 | 5 cuts | 48,872 fills | Passed |
+| 23 staged cases, such as stalled gateways, slow readers, an aborted split and full disks | 74021 | | 228 checks | 22 passed. The other is below |
+
+The first run has 20,000 accounts and 16 pairs, and not the brief's 2 million and 400. Its 18 million come through `send`, whose count of trades must be the ledger's. Only the recorded clients' requests are run again on the judge's book.
+
+These ran only on `fe4bbca96`, which is earlier, and passed:
+
+| Run | Seed | Faults | Checked |
+|---|---|---|---|
+| From 0.6.0's jars, back, forward and `finalize` | 74006 | 14, and 33 restarts | 99,914 requests |
+| One partition, TLS and a restore | 74001 | 10 | 17,881 requests |
+| Two partitions, a split and a restore | 74003 | 10 | 33,140 requests |
+| 3,000 new TLS sockets at each port of a running and a paused gateway | 74004 | 6 | An open FIX session goes on, a new client gets in, and the sockets are released |
+
+A run with three partitions and TLS (74005) was stopped unjudged, since the host was overloaded.
+
+### Found in the checks
+
+Nobody else has reviewed these.
+
+| The check | Was wrong because | Now |
+|---|---|---|
+| A second restore of one backup opens with `--supersede` | On `fe4bbca96` it was declined as contradicted, as [the manual](../docs/payouts.md#after-a-restore) says it may be. Two withdrawals had waited in the old venue across its successor's claim, and ended as `superseded` | It then takes the manual's step, a restore with `--until`. The same seed reached that again. The judge is unchanged |
+| While a partition is down, the others' new orders are refused | That was 0.6.0's rule, and they are now accepted | Unchanged, so four of the staged case's checks fail. A fifth shows the known issue of FIX Logons |
+
+### The promises
+
+The frozen list of 0.6.0's promises has 294. These runs checked 165 of them at least once. The manual of 0.7.0 adds these:
+
+| Promise | Shown by |
+|---|---|
+| Two venues never both pay, and a restore forgets no payout | The payout runs |
+| An absent partition stops only its own accounts, and a request that comes late is `stale` | The runs with several partitions, and the staged case |
+| The new order types, fee classes, firms, relisting and market history follow their pages | The judges' books |
+| One partition rolls from 0.6.0 and back, with its clients connected | The upgrade, though not on the frozen code |
+| A logon that was given up closes nobody, and a later connection wins | 867 logons given up, and 345 late first frames. Two of the latter broke it |
+| A FIX reset that is older than the last is `stale`, and changes nothing | 343 of them |
+| A crowd's arrival does not silence a gateway | 3,000 sockets, and not 100,000 |
+| Reads begin after a gap in the ledger, and a rebuild goes past one in the funds log | The three deleted cases of those known issues. One ran on `fe4bbca96` |
+| A partition's Java clients keep to its gateways; a slow backup has no order refused; a busy log is archived once; a restarted gateway warms up | Not judged. Every process ran without its warm-up |
+
+**No record of clients can show** that regenerated logs are the same bytes, or that money is conserved at every position of the ledger, which only `audit` sees. Nor can it show that a refusal had a cause, that keys take equal turns,
+or how far settlement had come. Times and sizes, such as a failover in 30 ms or a shard's recovery in 15 s, need a quiet host and are [measured elsewhere](figures-0.7.0.md). A witness on NFS, a real site's loss and a drive that lies about a sync need other equipment.
+
+**A record could show these, and none here did:** 90 promises about operators' commands, the archive and monitoring; the rights of `risk` and `transfer` keys; keys' rates and shares under an overload; giant requests;
+faults beyond the design, with `force-recover`; FIX's resent MassQuotes and its dictionary; and `MarketFeed`.

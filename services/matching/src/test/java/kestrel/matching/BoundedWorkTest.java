@@ -337,7 +337,8 @@ class BoundedWorkTest {
         expired = 0;
         mostEventsInEntry = 0;
         boolean more = apply(slice -> List.of(requests).forEach(slice::request));
-        while (more) {
+        for (int entries = 1; more; entries++) {
+            assertThat(entries).as("entries of a slice that has not ended").isLessThan(10_000);
             if (restartsBetweenEntries) {
                 MemoryImage image = new MemoryImage(memory, shard);
                 memory = new Memory();

@@ -39,8 +39,10 @@ class PartitionedStandbyTest {
         });
     }
 
-    @Test
-    void aMemberOfTheStandbysOrderLogFollowsOnFromAnothersSnapshot() {
+    /** Taking its name back also makes a member begin its copy again. On a slow disk the log is replaced only after that. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 100})
+    void aMemberOfTheStandbysOrderLogFollowsOnFromAnothersSnapshot(int writeMillis) {
         play(sites -> {
             List<Machine> members = members(sites.standby, ClusterSpec.ORDER);
             members.forEach(member -> member.host.post(
@@ -49,8 +51,10 @@ class PartitionedStandbyTest {
             Machine emptied = members.getLast();
             emptied.stop(true, Duration.ofMillis(100));
             emptied.host.disk().wipe();
+            emptied.host.disk().writeTakes(Duration.ofMillis(writeMillis));
             members(sites.first, ClusterSpec.ORDER).forEach(member -> member.host.pause(Duration.ofSeconds(2)));
             sites.runFor(Duration.ofSeconds(3));
+            emptied.host.disk().writeTakes(Duration.ZERO);
 
             long due = end(members.getFirst());
             sites.await("the member to follow", () -> emptied.isLive() && end(emptied) > due);

@@ -294,7 +294,7 @@ final class OrderEntry {
     }
 
     private void onPartDecided(Ticket ticket, QuoteEntry quotes, Request part, @Nullable Reason denial, Fate first) {
-        quotes.onAnswer(part, denial, first, store.quoted);
+        quotes.onAnswer(part, denial, first, store.quoted, context.markets());
         finishIfAnswered(ticket, quotes);
     }
 

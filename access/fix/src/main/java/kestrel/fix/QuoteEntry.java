@@ -88,11 +88,11 @@ final class QuoteEntry {
     }
 
     /** @param first the fate of the part's first copy, which stands in for a denial. If that was accepted, its shard reports it */
-    void onAnswer(Request answered, @Nullable Reason denial, Fate first, QuotedPairs quoted) {
+    void onAnswer(Request answered, @Nullable Reason denial, Fate first, QuotedPairs quoted, Markets markets) {
         boolean isRepeat = first.state() != Fate.State.UNKNOWN;
         for (int i = unanswered.nextSetBit(0); i >= 0; i = unanswered.nextSetBit(i + 1)) {
             Request request = parts.get(i).request();
-            if (request.pair == answered.pair && request.action == answered.action) {
+            if (isAnswerTo(parts.get(i), answered, markets)) {
                 unanswered.clear(i);
                 denials[i] = isRepeat ? first.reason() : denial;
                 if (request.placesLevels()) {
@@ -101,6 +101,14 @@ final class QuoteEntry {
                 return;
             }
         }
+    }
+
+    /** Funds moves a pull to its pair's latest id. The answer has that id if the shard's result came ahead of funds' own word. */
+    private static boolean isAnswerTo(Part part, Request answered, Markets markets) {
+        return part.request().action == answered.action
+                && (part.request().pair == answered.pair
+                        || (answered.pair >= 0
+                                && markets.pair(answered.pair).name().equals(part.symbol())));
     }
 
     void tell(MessageStore store) {

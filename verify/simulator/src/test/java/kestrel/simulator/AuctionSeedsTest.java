@@ -25,4 +25,10 @@ class AuctionSeedsTest {
         assertThat(trips).hasValueGreaterThan(RUNS);
         assertThat(uncrosses).hasValueGreaterThan(RUNS);
     }
+
+    @Test
+    void aPartitionThatIsForkedJustAfterAPauseWasEndedGoesOn() {
+        assertThat(Run.with(Feature.all(true), 900904810576L, 0, true, null).failure())
+                .isEmpty();
+    }
 }

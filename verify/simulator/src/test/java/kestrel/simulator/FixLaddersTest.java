@@ -6,6 +6,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
+import kestrel.pipeline.spec.Role;
 import kestrel.protocol.Ladder;
 import kestrel.protocol.Outcome;
 import kestrel.protocol.PairState;
@@ -13,6 +14,7 @@ import kestrel.protocol.Request;
 import kestrel.protocol.RequestOptions;
 import kestrel.protocol.Side;
 import kestrel.protocol.TimeInForce;
+import kestrel.protocol.operate.RelistPair;
 import kestrel.protocol.operate.SetFrozen;
 import kestrel.protocol.operate.SetPairState;
 import org.junit.jupiter.api.Test;
@@ -145,6 +147,22 @@ class FixLaddersTest extends FixScene {
         ann.send(buy("7", 1, 1, 5)).expectOnly("150=0");
         assertThat(ann.send(quote(7, 1, 11)).sync())
                 .anyMatch(message -> ScriptedFirm.has(message, "35=AI|297=5|58=too_late*"));
+    }
+
+    /** Funds moves the pull to the pair's new id, and only the shard's result reaches the gateway. */
+    @Test
+    void aPullThatCrossesARelistingIsAcknowledged() {
+        ann.send(quote(1, 1, 10)).sync();
+        machines(Role.FUNDS).forEach(member -> world.network().cut(member.host, gateway(0).host));
+        machines(Role.MATCHING).forEach(twin -> world.network().cut(twin.host, gateway(0).host));
+        ask(client -> client.operate(new RelistPair(0, 2, 2)));
+        ann.send(pull(2, 1));
+        run(50);
+        machines(Role.MATCHING).forEach(twin -> world.network().heal(twin.host, gateway(0).host));
+        run(400);
+        world.network().healAll();
+
+        assertThat(ann.settle()).anyMatch(message -> ScriptedFirm.has(message, "35=b|117=2|297=0"));
     }
 
     @Test

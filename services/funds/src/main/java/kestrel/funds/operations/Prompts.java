@@ -118,7 +118,10 @@ public final class Prompts {
 
     private void endIfOverdue(Pair pair, long nowMicros) {
         long endMicros = state.phases.runningPauseEndMicros(pair.id());
-        if (state.phases.of(pair.id()) == Phase.BREAKER
+        // Zero is a pause that an operator ended just before this partition was forked. Its prompt is already in the
+        // log.
+        if (endMicros != 0
+                && state.phases.of(pair.id()) == Phase.BREAKER
                 && duePhase(pair, nowMicros - OVERDUE_MICROS) == Phase.CONTINUOUS
                 && endedPauses.put(pair.id(), endMicros) != endMicros) {
             recorder.endPause(pair);

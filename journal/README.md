@@ -124,6 +124,7 @@ Why Kestrel is as it is: each problem, the options tried, and the wrong guesses.
 | [A shorter manual](manual.md) | What was cut, and what was moved? |
 | [The known faults, tried again](retried-0.4.0.md) | Do the old inputs, planted bugs and old folders give the right answers on 0.4.0? |
 | [The checks of release 0.5.0](release-0.5.0.md) | Which ran, on which commit, and with what result? |
+| [The closing seeds and planted bugs of release 0.7.0](closing-check-0.7.0.md) | Which fresh seeds failed, whose fault was each, and is every planted bug still caught? |
 | [Readable code](readable-code.md) | Where do old formats, tests and shared logic live, and what was left as it is? |
 | [Unreleased work](unreleased-work.md) | How did stops, fee classes and the order log join 0.6.0, and what stayed in the history? |
 | [Buying by amount](buying-by-amount.md) | How does an order with no quantity pass through every reader, and why does a short level shrink? |

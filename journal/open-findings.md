@@ -76,6 +76,8 @@ On 4-core machines the planned warm-up ends early, so a member's [first time as 
 
 A funds follower that catches up on more log than its budget can take it faster than it trims. With a budget of 8 MiB, orders were then [refused for up to a second](bugs/slow-follower-filled-a-small-budget.md).
 
+On one host, with a `funds_cache_bytes` of a few KiB, a follower can [fall behind for good](bugs/follower-falls-behind-a-tiny-cache.md).
+
 ## Explained, and not bugs
 
 **9,306 reconnects when a gateway with 5,000 of 10,000 connections died** (seed 103311259). Clients return to the gateway that they prefer, and that counts as a reconnect too.

@@ -4,7 +4,36 @@ Each run was on a 32-core virtual machine that ran nothing else, with a new seed
 Other tenants shared its host. *Stolen* is how long its cores waited for the host's in one run, in all; a quiet run has under 5 s.
 Unless a row says otherwise, the traffic is 300,000 a second over 2 million accounts, and times are from send to result, in ms.
 
-## The latest build
+## The release
+
+These are at `ba7d9e0a` unless a commit is named. Two small fixes followed it, of a relisted FIX pull and of a forked partition's pause. No run had a violation.
+Only calm was timed in turn with 0.6.0 three times. The other rows have one run of 0.6.0, or none, since the time ran out. Figures in brackets are older, and from another host.
+
+| | 0.7.0 | 0.6.0 | Limit | |
+|---|---|---|---|---|
+| A zone is paused six times in 60 s: p99; longest gap | 4.0, 3.1, 3.4; 46, 50, 52 | 56; 176 | 5.1; 70 | Met |
+| The same for the leader, once, at `8230a284` | 2.6; 45 | 67; 169 | 5.1; 70 | Met in one run |
+| For a follower | 3.0; 14 | 3.4; 63 | 5.1 | Met in one run |
+| For a twin | 2.7; 10 | 3.7; 115 | 5.1; 30 | Met in one run |
+| For a gateway | 3.2; 29 | 11; 174 | 5.1; 60 | Met in one run |
+| Three real cuts of a zone, with two partitions: the longest wait | 55 and 126 at `7c8ba86b`. After a fix, 84, with 300 s stolen | | 70 | Missed |
+| A leader that was deposed by mistake follows again, at `8e2b18a8` | 7 at the median, and 17 at most, in a run with 173 elections | (3 to 7 s) | 100 | Met in one run |
+| Rolling upgrade from 0.6.0, back and forward again, at `7c8ba86b`: longest gap | 131. A rolling restart had 23 with warmed gateways, and 52 without | 211 in a rolling restart | 60 | Missed |
+| All 40 matching processes are back | 5.7, 5.5, 5.2 s | (4.8 to 5.4 s) | 4.5 s | Missed |
+| FIX for 60 s: p50; p99 | 6.9, 12, 29; 77, 211, 182, with 20, 79 and 35 s stolen | 959; 1,836, in 15 s, with 285,000 a second answered | 10 | Missed |
+| WebSocket: p99 | 4.7, 5.4 | (6.0 to 8.8) | 5 | Missed in one run of two |
+| 10,000 connections: the median second's p99 before the kill | 5.7, 6.2, 6.8 | | 6 | Missed |
+| One of their gateways is killed: longest gap | 389, 353, 476, with the whole rate answered | (2.3 to 18 s) | 300 | Missed |
+| Calm: p50; p99 | 1.08, 0.87, 0.81; 3.4, 2.2, 2.1 | 1.08, 0.88, 0.83; 5.7, 2.8, 2.3 | 0.82; 1.7 | Missed |
+| A crash: p99 | 25, 23, 24 | (37 to 241) | 20 | Missed |
+
+- FIX is worse over 60 s than in the runs of 15 s below. Its host was also noisier, and no earlier build was run for 60 s. So it is not known whether the archiver's longer pacing helped or harmed.
+- The changes for the crash and for the restarts showed gains in their trials, and none here. In calm the median is 0.6.0's. `6e830f02` had 0.59 / 1.7 on a host where `8230a284` had 0.74 / 2.4.
+- The highest rate, the uncross, the overloaded host and a snapshot of 3 million orders were not timed again.
+- Settlement fell 360.6 million requests behind at `8230a284`, on a crowded host, and drained in 37.5 s. Nothing was refused, and no process held much over 2 GB.
+- Eight readers of candles, trades and tickers did not move the orders' p99: 7.3 and 6.0 with them, and 7.7 and 6.8 without. Their own p99 was 30 to 32. That was at `22b88cbb`, with 6.1 million trades and 132 s stolen.
+
+## An earlier build
 
 All at `904479b3`, on quiet hosts, with no refusal and no violation. The later sections are of earlier builds, and [the runs on separate machines](where-the-time-goes.md) have their own page.
 

@@ -51,3 +51,10 @@ Two chaos scenarios share four lines of set-up, and two tests in different modul
 
 `Store` has 712 lines, but snapshots, repair, retention and archiving are already classes of their own. What is left changes the same few fields, so a split would only spread those over two files.
 `Dialer` does have two jobs, choosing a gateway and timing one connection's silence. It was being changed for crowds at the time, and the second job can still be taken out of its inner class `Line`.
+
+## A stranger's reading
+
+A model that had not seen the code drew 15 files at random, and could explain 11, where 13 were asked for. It could follow an order by the architecture page.
+The comments of the other four were then rewritten: `Auctions`, `LevelTree`, `RetiredBatches` and `CheckerShare`. Nobody drew again, so about a quarter of the files may still be as hard.
+
+The manual went from 82,800 words to 54,000. About 20,000 of those moved to the modules' own pages and to this journal. The reader found facts missing in two pages of three, so every page was compared with its old text, and about 150 came back.

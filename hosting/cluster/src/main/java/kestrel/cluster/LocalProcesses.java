@@ -2,6 +2,7 @@ package kestrel.cluster;
 
 import java.io.File;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.lang.ProcessBuilder.Redirect;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -17,10 +18,13 @@ import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import kestrel.pipeline.Store;
 
 /**
  * Starts and signals a cluster's processes on this machine. They run as {@code kestrel node}, from this JVM's class
@@ -59,7 +63,7 @@ public final class LocalProcesses {
         return start(List.of(name)) > 0;
     }
 
-    /** Starts those that are not running, and returns at once how many they were. */
+    /** Starts those that are not running, and returns how many they were. For a crowd that takes up to two seconds. */
     public synchronized int start(Collection<String> names) {
         if (ended) {
             throw new CommandException("the cluster has been stopped");
@@ -68,9 +72,15 @@ public final class LocalProcesses {
                 .distinct()
                 .filter(name -> pid(folder.member(name).name()).isEmpty())
                 .toList();
+        List<String> crowd = down.stream()
+                .filter(name -> JvmOptions.isOneOfMany(folder.member(name).role(), folder.members()))
+                .toList();
+        Map<String, Duration> delays = StartSchedule.delays(
+                crowd, this::snapshotBytes, Runtime.getRuntime().availableProcessors());
         // A start waits for the child to get a core, and would wait ever longer behind those started before it.
         List<CompletableFuture<Void>> starts = down.stream()
-                .map(name -> CompletableFuture.runAsync(() -> spawn(name), Thread.ofPlatform()::start))
+                .map(name ->
+                        CompletableFuture.runAsync(() -> spawn(name), after(delays.getOrDefault(name, Duration.ZERO))))
                 .toList();
         try {
             CompletableFuture.allOf(starts.toArray(CompletableFuture[]::new)).join();
@@ -78,6 +88,19 @@ public final class LocalProcesses {
             throw e.getCause() instanceof RuntimeException cause ? cause : e;
         }
         return down.size();
+    }
+
+    private static Executor after(Duration delay) {
+        return CompletableFuture.delayedExecutor(delay.toNanos(), TimeUnit.NANOSECONDS, Thread.ofPlatform()::start);
+    }
+
+    /** Only the order of starts depends on it, so what cannot be read counts as nothing. */
+    private long snapshotBytes(String name) {
+        try (Stream<Path> files = Files.walk(folder.dataDir(name).resolve(Store.snapshotPath("")))) {
+            return files.mapToLong(file -> file.toFile().length()).sum();
+        } catch (IOException | UncheckedIOException _) {
+            return 0;
+        }
     }
 
     private void spawn(String name) {

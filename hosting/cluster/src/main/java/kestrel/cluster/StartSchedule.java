@@ -26,7 +26,7 @@ final class StartSchedule {
 
     /** Those that it leaves out start at once. */
     static Map<String, Duration> delays(List<String> crowd, ToLongFunction<String> stateBytes, int cores) {
-        int first = Math.ceilDiv(cores, CORES_PER_FIRST_START);
+        int first = Integer.getInteger("try.first", 8);
         Map<String, Duration> delays = new HashMap<>();
         if (crowd.size() <= first) {
             return delays;
@@ -39,6 +39,7 @@ final class StartSchedule {
                 .map(Map.Entry::getKey)
                 .toList();
         long gapNanos = Math.min(START_COST.toNanos() / cores, LONGEST_DELAY.toNanos() / later.size());
+        gapNanos = Long.getLong("try.gap", 62) * 1_000_000;
         for (int i = 0; i < later.size(); i++) {
             delays.put(later.get(i), Duration.ofNanos((i + 1) * gapNanos));
         }

@@ -54,6 +54,25 @@ record ReplayStorm(Variant variant) implements Scenario {
                     })));
         }
         String shard = stage.busiestShard();
+        List<String> deep = stage.holders(shard);
+        for (String v : System.getenv("TRY").split(" ")) {
+            System.setProperty("try.first", v.split("/")[0]);
+            System.setProperty("try.gap", v.split("/")[1]);
+            stage.awaitSnapshotNearlyDue(deep, shard);
+            stage.kill(victims);
+            long t0 = System.nanoTime();
+            long[] at = new long[2];
+            stage.start(victims);
+            List<String> small = victims.stream().filter(n -> !deep.contains(n)).toList();
+            stage.expect("storm", () -> {
+                if (at[0] == 0 && stage.areLive(deep)) at[0] = System.nanoTime() - t0;
+                if (at[1] == 0 && stage.areLive(small)) at[1] = System.nanoTime() - t0;
+                return at[0] > 0 && at[1] > 0;
+            });
+            System.err.println("STORM " + v + " deep " + at[0] / 1_000_000 + " small " + at[1] / 1_000_000 + " MB " + services(stage, victims).mapToLong(ServiceStatus::regeneratedBytes).sum() / 1_000_000);
+            stage.run.pass(java.time.Duration.ofSeconds(13));
+        }
+        System.err.println("DONE");
         stage.awaitSnapshotNearlyDue(
                 stage.holders(shard).stream().filter(victims::contains).toList(), shard);
 

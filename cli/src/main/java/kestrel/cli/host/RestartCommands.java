@@ -3,6 +3,7 @@ package kestrel.cli.host;
 import java.util.ArrayList;
 import java.util.List;
 import kestrel.cli.options.SiteOptions;
+import kestrel.cli.warm.WarmUp;
 import kestrel.operations.Readiness;
 import kestrel.operations.Restarts;
 import picocli.CommandLine.Command;
@@ -49,7 +50,7 @@ public final class RestartCommands {
 
         @Override
         public void run() {
-            options.use(site -> Restarts.roll(site, names));
+            options.use(site -> Restarts.roll(site, names, WarmUp::restart));
             System.out.println("all are live again");
         }
     }

@@ -27,6 +27,7 @@ import kestrel.runtime.Wait;
  * <p>At a planned start, all of a host's processes warm up together, and count as live only after that. At any other start,
  * real traffic warms what a process runs, but not what a follower will need when it takes the lead. So a follower
  * warms up by itself, once it is live. It also does so if a planned warm-up was cut short, as on a small machine.
+ * A gateway in a rolling restart has no traffic either, until it gets all of the next one's clients at once.
  */
 public final class WarmUp {
     /** On fewer, {@code up} would spend its whole limit. */
@@ -34,8 +35,8 @@ public final class WarmUp {
 
     private static final long RATE = 100_000;
     private static final Duration LIMIT = Duration.ofSeconds(9);
-    /** Low, since the follower has real work too. */
-    private static final long FOLLOWERS_RATE = 30_000;
+    /** Low, since the host has real work too. */
+    private static final long RATE_BESIDE_TRAFFIC = 30_000;
 
     private static final Duration FOLLOWERS_LIMIT = Duration.ofSeconds(30);
     private static final Duration POLL = Duration.ofSeconds(1);
@@ -63,6 +64,40 @@ public final class WarmUp {
 
     /** Starts this host's processes, and waits until some of them are warm, or other programs take their cores. */
     public static void together(Cluster cluster, List<ProcessSpec> processes, Duration timeout) {
+        startAndWarm(cluster, processes, false, () -> cluster.up(timeout, ProcessState::isServing));
+        cluster.start(processes.stream().map(ProcessSpec::name).toList(), timeout);
+    }
+
+    /** As {@link Cluster#start}, for one turn of a rolling restart. */
+    public static void restart(Cluster cluster, List<String> names, Duration timeout) {
+        boolean hasIdleTime =
+                cluster.folder().members().stream().filter(WarmUp::isGateway).count() > 1;
+        if (isWanted() && cores() >= LEAST_CORES_TO_WAIT && hasIdleTime) {
+            withWarmGateways(cluster, names, timeout);
+        } else {
+            cluster.start(names, timeout);
+        }
+    }
+
+    /** Starts these processes, and waits until they are live, and the gateways among them are warm. */
+    public static void withWarmGateways(Cluster cluster, List<String> names, Duration timeout) {
+        List<ProcessSpec> gateways = names.stream()
+                .map(cluster.folder()::member)
+                .filter(WarmUp::isGateway)
+                .toList();
+        if (!gateways.isEmpty()) {
+            startAndWarm(cluster, gateways, true, () -> cluster.start(names, timeout, ProcessState::isServing));
+        }
+        cluster.start(names, timeout);
+    }
+
+    private static boolean isGateway(ProcessSpec process) {
+        return process.role() == Role.GATEWAY;
+    }
+
+    /** @param start starts at least these processes, and returns once they serve */
+    private static void startAndWarm(
+            Cluster cluster, List<ProcessSpec> processes, boolean besideTraffic, Runnable start) {
         ClusterFolder folder = cluster.folder();
         List<String> hosted = new ArrayList<>();
         for (ProcessSpec process : processes) {
@@ -72,17 +107,18 @@ public final class WarmUp {
         }
         WarmUpCluster throwaway;
         try {
-            throwaway = new WarmUpCluster(plan(folder, RATE, LIMIT, hosted), false);
+            throwaway = new WarmUpCluster(
+                    plan(folder, besideTraffic ? RATE_BESIDE_TRAFFIC : RATE, LIMIT, hosted), besideTraffic);
         } catch (CommandException e) {
             failed(e);
-            cluster.up(timeout);
+            start.run();
             return;
         }
         try (throwaway) {
             for (int i = 0; i < hosted.size(); i++) {
                 throwaway.part(hosted.get(i)).offerTo(folder, processes.get(i).name());
             }
-            cluster.up(timeout, ProcessState::isServing);
+            start.run();
             List<Compilers> compilers = processes.stream()
                     .flatMapToLong(process -> cluster.processes().pid(process.name()).stream())
                     .mapToObj(Compilers::of)
@@ -93,7 +129,6 @@ public final class WarmUp {
                 progress.update("the processes, which already serve, to warm up");
             }
         }
-        cluster.start(processes.stream().map(ProcessSpec::name).toList(), timeout);
     }
 
     /** Warms up a process that has just started, on other threads than its loop's. */
@@ -172,7 +207,7 @@ public final class WarmUp {
         String role = folder.member(name).roleName() + "-0";
         BooleanSupplier leads = () -> WarmUpNode.statusOf(node, loop).leader();
         try (WarmUpCluster throwaway =
-                new WarmUpCluster(plan(folder, FOLLOWERS_RATE, FOLLOWERS_LIMIT, List.of(role)), true)) {
+                new WarmUpCluster(plan(folder, RATE_BESIDE_TRAFFIC, FOLLOWERS_LIMIT, List.of(role)), true)) {
             play(throwaway.part(role), loop, leads, practice);
         }
         return !leads.getAsBoolean();

@@ -100,7 +100,8 @@ public final class Cluster implements AutoCloseable {
         return state.health() == ProcessState.Health.LIVE;
     }
 
-    private void start(Collection<String> names, Duration timeout, Predicate<ProcessState> isReady) {
+    /** As {@link #start(Collection, Duration)}, with another end to the wait. */
+    public void start(Collection<String> names, Duration timeout, Predicate<ProcessState> isReady) {
         long deadlineNanos = System.nanoTime() + timeout.toNanos();
         OneStopUpgrade.begin(folder);
         names.forEach(processes::forgetExit);

@@ -10,6 +10,7 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.locks.LockSupport;
 import kestrel.audit.ClusterSurvey;
+import kestrel.cluster.Cluster;
 import kestrel.cluster.ClusterFolder;
 import kestrel.cluster.CommandException;
 import kestrel.cluster.Progress;
@@ -42,6 +43,11 @@ public final class Restarts {
     }
 
     private record Turn(Rank rank, String group) {}
+
+    /** Starts processes, and returns once they are live. */
+    public interface Starter {
+        void start(Cluster cluster, List<String> names, Duration timeout);
+    }
 
     private Restarts() {}
 
@@ -76,6 +82,11 @@ public final class Restarts {
 
     /** Restarts processes of this machine, with the release that runs this command. Funds leaders go last. */
     public static void roll(Site site, List<String> names) {
+        roll(site, names, Cluster::start);
+    }
+
+    /** The same, with another way to start them. */
+    public static void roll(Site site, List<String> names, Starter starter) {
         List<ProcessSpec> chosen = names.isEmpty()
                 ? site.folder.members().stream().filter(ThisMachine::hosts).toList()
                 : names.stream().distinct().map(site.folder::member).toList();
@@ -83,7 +94,7 @@ public final class Restarts {
             throw new CommandException("none of the cluster's processes has an address of this machine");
         }
         chosen.forEach(process -> requireRestartable(site.folder, process));
-        inTurns(site, chosen).forEach(turn -> restartTogether(site, turn));
+        inTurns(site, chosen).forEach(turn -> restartTogether(site, turn, starter));
         site.remark("restart " + (chosen.size() == 1 ? chosen.getFirst().name() : chosen.size() + " processes"));
     }
 
@@ -115,12 +126,12 @@ public final class Restarts {
     }
 
     /** Their leases keep apart any that cover for each other. */
-    private static void restartTogether(Site site, List<String> names) {
+    private static void restartTogether(Site site, List<String> names, Starter starter) {
         List<String> waiting = new ArrayList<>(names);
         while (!waiting.isEmpty()) {
             List<String> ready = Readiness.awaitRestart(site, waiting);
             site.cluster.processes().stop(ready);
-            site.cluster.start(ready, site.timeout());
+            starter.start(site.cluster, ready, site.timeout());
             LockSupport.parkNanos(REDIAL.toNanos());
             Progress.say("restarted " + String.join(", ", ready));
             waiting.removeAll(ready);

@@ -47,6 +47,12 @@ class WarmUpTest {
                         .isTrue();
                 assertThat(target.output(process.name())).contains("warmed up for");
             }
+
+            cluster.processes().stop(List.of("gateway-0"));
+            WarmUp.withWarmGateways(cluster, List.of("gateway-0"), Duration.ofMinutes(3));
+
+            assertThat(target.output("gateway-0").lines().filter(note -> note.contains("warmed up for")))
+                    .hasSize(2);
             assertThat(ProcessHandle.current()
                             .children()
                             .map(child -> child.info().commandLine().orElse("")))

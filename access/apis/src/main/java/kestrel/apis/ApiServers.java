@@ -183,7 +183,7 @@ public final class ApiServers implements AutoCloseable {
     public ClientOptions clientOptions(Login login) {
         return site.clientOptions(login.key().id(), login.secret())
                 .refusesStuckReads()
-                .withoutStandby()
+                .withoutStandby().keepsFirstGateway()
                 .copyCost(COPY_COST);
     }
 

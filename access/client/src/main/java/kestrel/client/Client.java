@@ -554,6 +554,11 @@ public final class Client extends ClientCalls implements Agent {
         }
 
         @Override
+        public Listing listing() {
+            return markets().listing();
+        }
+
+        @Override
         public boolean onListing(Listing listing) {
             if (listing.partitions() < attachments.size() && platform.nanos() < lagEndsNanos) {
                 return false;

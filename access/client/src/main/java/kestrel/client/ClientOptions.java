@@ -37,6 +37,7 @@ public final class ClientOptions {
     boolean refusesReadsBeyondRate;
     int copyCost = 1;
     boolean keepsStandby = true;
+    boolean keepsFirstGateway;
     long silenceNanos = Duration.ofMillis(120).toNanos();
     long heartbeatNanos = Duration.ofMillis(500).toNanos();
     long callTimeoutNanos = Duration.ofSeconds(60).toNanos();
@@ -220,6 +221,12 @@ public final class ClientOptions {
     /** For the venue's own APIs: a read of an account fails at once as {@code rate_limited}, and does not wait for the rate. */
     public ClientOptions refusesReadsBeyondRate() {
         refusesReadsBeyondRate = true;
+        return this;
+    }
+
+    /** For the venue's own APIs: the first gateway is in this process, and is preferred even if it is dedicated to another partition. */
+    public ClientOptions keepsFirstGateway() {
+        keepsFirstGateway = true;
         return this;
     }
 

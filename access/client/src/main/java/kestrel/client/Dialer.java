@@ -39,6 +39,9 @@ final class Dialer {
         /** The one that the session and its cursor belong to, if that is known yet. */
         long history();
 
+        /** The latest that {@link #onListing} has taken. */
+        Listing listing();
+
         /** False if the gateway seems to lag behind what the session knows. */
         boolean onListing(Listing listing);
 
@@ -63,7 +66,6 @@ final class Dialer {
     private static final long MAX_PATIENCE_NANOS = 4000 * MILLI;
     private static final long HOPELESS_NANOS = 5000 * MILLI;
     private static final long STABLE_NANOS = 1000 * MILLI;
-    private static final int HOME = 0;
     private static final int ROUND_TRIPS_PER_LOGON = 2;
     /** A gateway with this pace holds a hundred connections. */
     private static final long CROWD_PACE_NANOS = 25 * MILLI;
@@ -82,7 +84,8 @@ final class Dialer {
     private final int nearGateways;
 
     private final Listings listings;
-    private final SharedGateways shared;
+    private final List<SharedGateways.View> views;
+    private final PartitionAffinity affinity;
     private final String keyId;
     private final String secret;
     private final long silenceNanos;
@@ -96,6 +99,10 @@ final class Dialer {
     private final @Nullable StandbyNeed standbyNeed;
     private final SilenceDetector detector;
     private @Nullable Line standby;
+    /** A candidate at a foreign gateway, which has answered and waits in case no other does. */
+    private @Nullable Line reserve;
+
+    private int reserveLevel;
     private long standbyDialNanos;
     private int standbyTries;
     /** After a crowd has lost its gateway, those that wait for nothing let the others go first. */
@@ -120,13 +127,14 @@ final class Dialer {
     private boolean closed;
 
     Dialer(Platform platform, ClientOptions options, Listings listings, SharedGateways shared, Owner owner) {
-        this.shared = shared;
         this.listings = listings;
         this.platform = platform;
         network = options.network(platform);
         this.owner = owner;
         gateways = options.allGateways();
         nearGateways = options.gateways.size();
+        views = gateways.stream().map(shared::of).toList();
+        affinity = new PartitionAffinity(views, options, platform.random());
         keyId = options.keyId;
         secret = options.secret;
         silenceNanos = options.silenceNanos;
@@ -215,15 +223,17 @@ final class Dialer {
         while (!candidates.isEmpty() && nowNanos >= candidates.getFirst().startNanos + hopelessNanos()) {
             candidates.getFirst().onClose("no answer");
         }
+        affinity.setStranded(current == null || current.trouble() >= GatewayMessage.Status.LEAVING_IMPAIRMENT);
+        due = Math.min(due, tendReserve(nowNanos));
         if (current == null || current.trouble() > 0) {
             long notBeforeNanos = waiting ? 0 : yieldUntilNanos;
             if (nowNanos >= Math.max(dialNanos, notBeforeNanos)) {
                 dialNext(nowNanos);
             }
             due = Math.min(due, Math.max(dialNanos, notBeforeNanos));
-        } else if (current.index != HOME && candidates.isEmpty()) {
+        } else if (current.index != affinity.home() && candidates.isEmpty()) {
             if (failback.tryNow(nowNanos)) {
-                dial(HOME, nowNanos);
+                dialToReturn(current.index, nowNanos);
             }
             due = Math.min(due, failback.dueNanos());
         }
@@ -231,6 +241,35 @@ final class Dialer {
             due = Math.min(due, tendStandby(standbyNeed, nowNanos));
         }
         return candidates.isEmpty() ? due : Math.min(due, candidates.getFirst().startNanos + hopelessNanos());
+    }
+
+    private long tendReserve(long nowNanos) {
+        long dueNanos = affinity.foreignDueNanos();
+        if (reserve != null && dueNanos == NEVER) {
+            reserve.hangUp();
+        } else if (reserve != null && nowNanos >= dueNanos) {
+            Line last = reserve;
+            reserve = null;
+            last.consider(reserveLevel);
+        }
+        return reserve == null ? NEVER : dueNanos;
+    }
+
+    private boolean isTried(int index) {
+        return failed.get(index) || isConnectedTo(index);
+    }
+
+    private boolean isConnectedTo(int index) {
+        return (current != null && current.index == index) || candidates.stream().anyMatch(line -> line.index == index);
+    }
+
+    /** From a foreign gateway any other is better, and home may be down for good. */
+    private void dialToReturn(int from, long nowNanos) {
+        var _ = affinity.leaveForeignHome();
+        int index = affinity.isForeign(from) ? affinity.anyOtherThan(from) : affinity.home();
+        if (index != from) {
+            dial(index, nowNanos);
+        }
     }
 
     private long tendStandby(StandbyNeed need, long nowNanos) {
@@ -243,12 +282,16 @@ final class Dialer {
                 && current.trouble() == 0
                 && candidates.isEmpty()
                 && nowNanos >= standbyDialNanos) {
-            int index = current.index != HOME && standbyTries == 0
-                    ? HOME
-                    : (current.index + 1 + standbyTries % (nearGateways - 1)) % nearGateways;
-            Line line = new Line(index, nowNanos);
-            line.isForStandby = true;
-            candidates.add(line);
+            int index = current.index != affinity.home() && standbyTries == 0
+                    ? affinity.home()
+                    : affinity.otherAfter(current.index, standbyTries);
+            if (index == current.index || index >= nearGateways) {
+                standbyDialNanos = nowNanos + STABLE_NANOS;
+            } else {
+                Line line = new Line(index, nowNanos);
+                line.isForStandby = true;
+                candidates.add(line);
+            }
         }
         return standby == null ? NEVER : standby.keepAlive(nowNanos);
     }
@@ -268,7 +311,7 @@ final class Dialer {
         if (standby != null) {
             lastDialled = standby.index - 1;
         } else if (left.paceNanos >= CROWD_PACE_NANOS && left.index < nearGateways && nearGateways > 1) {
-            lastDialled = (left.index + platform.random().nextInt(1, nearGateways)) % nearGateways - 1;
+            lastDialled = affinity.anyOtherThan(left.index) - 1;
         } else {
             lastDialled = left.index;
         }
@@ -284,10 +327,12 @@ final class Dialer {
         if (current == null && candidates.stream().anyMatch(line -> line.isBehindCrowd(nowNanos))) {
             return;
         }
+        if (affinity.leaveForeignHome()) {
+            lastDialled = affinity.home() - 1;
+        }
         for (int tries = 0; tries < gateways.size(); tries++) {
             int index = (lastDialled + 1 + tries) % gateways.size();
-            if ((current == null || current.index != index)
-                    && candidates.stream().noneMatch(line -> line.index == index)) {
+            if (!isConnectedTo(index) && affinity.mayDial(index, this::isTried)) {
                 lastDialled = index;
                 dial(index, nowNanos);
                 return;
@@ -327,6 +372,7 @@ final class Dialer {
         /** How long a waiting client stays quiet. It doubles while pings are all that is answered. */
         private long quietNanos = silenceNanos / 4;
 
+        private GatewayMessage.@Nullable Dedicated dedicated;
         private long logonNanos;
         private boolean isLoggedOn;
         private long roundTripNanos = silenceNanos;
@@ -342,7 +388,7 @@ final class Dialer {
             this.index = index;
             startNanos = nowNanos;
             pingNanos = nowNanos;
-            view = shared.of(address());
+            view = views.get(index);
             boolean isForTrouble = current != null && current.trouble() > 0;
             view.dialInTurn(() -> connect(isForTrouble));
         }
@@ -497,6 +543,7 @@ final class Dialer {
                 lostNanos = Math.min(lostNanos, platform.nanos());
             }
             standby = standby == this ? null : standby;
+            reserve = reserve == this ? null : reserve;
             candidates.remove(this);
         }
 
@@ -588,6 +635,7 @@ final class Dialer {
                         owner.onFailure(new ClientException(Words.of(closure), detail));
                     }
                 }
+                case GatewayMessage.Dedicated told -> dedicated = told;
                 case GatewayMessage.Welcome welcome -> onWelcome(welcome);
                 case GatewayMessage.Status status
                 when current == this -> {
@@ -600,7 +648,7 @@ final class Dialer {
                     setImpairment(status.impairment());
                     paceNanos = status.paceMillis() * MILLI;
                     view.paceNanos = paceNanos;
-                    if (index == HOME) {
+                    if (index == affinity.home()) {
                         failback.onHomesPace(paceNanos);
                     }
                     owner.onMessage(status);
@@ -643,14 +691,27 @@ final class Dialer {
             isLoggedOn = true;
             endLogon();
             logonNanos = platform.nanos() - startNanos;
-            consider(welcome.impairment());
+            if (affinity.onWelcome(index, dedicated, owner.listing()) && !affinity.mayDial(index, Dialer.this::isTried)) {
+                // It has not failed, so the next is tried at once.
+                hangUp();
+                dialNanos = platform.nanos();
+            } else {
+                consider(welcome.impairment());
+            }
         }
 
         /** For a candidate that has answered. */
         private void consider(int level) {
-            if (current == null || isBetterThan(current, level)) {
+            if (affinity.isForeign(index) && platform.nanos() < affinity.foreignDueNanos()) {
+                if (affinity.onForeignAnswer(platform.nanos()) && (reserve == null || reserve == this)) {
+                    reserve = this;
+                    reserveLevel = level;
+                } else {
+                    onClose("it is dedicated to another funds partition");
+                }
+            } else if (current == null || isBetterThan(current, level)) {
                 takeOver(level);
-            } else if (standby == null
+            } else if (standby == null && !affinity.isForeign(index)
                     && standbyNeed != null
                     && index < nearGateways
                     && level <= current.impairment
@@ -680,17 +741,19 @@ final class Dialer {
             }
             current = this;
             isForStandby = false;
+            reserve = reserve == this ? null : reserve;
             candidates.remove(this);
             List.copyOf(candidates).forEach(Line::hangUp);
             connections++;
-            failback.onConnected(index == HOME, platform.nanos());
+            failback.onConnected(index == affinity.home(), platform.nanos());
             setImpairment(level);
             owner.onConnected();
         }
 
         private boolean isBetterThan(Line other, int level) {
             return level < other.trouble()
-                    || (index == HOME
+                    || (level == 0 && affinity.isForeign(other.index) && !affinity.isForeign(index))
+                    || (index == affinity.home()
                             && !isForStandby
                             && level == 0
                             && FailbackTimer.isAsNear(logonNanos, other.logonNanos));

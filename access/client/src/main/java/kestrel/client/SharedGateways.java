@@ -5,6 +5,8 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
 import kestrel.platform.Address;
+import kestrel.protocol.client.GatewayMessage.Dedicated;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What the clients of one thread know of each gateway together. A thread with thousands of clients can fall behind on its own sockets.
@@ -21,8 +23,16 @@ final class SharedGateways {
 
         long paceNanos;
 
+        /** What it said at the last logon, if anything. */
+        @Nullable
+        Dedicated dedicated;
+
         private final ArrayDeque<BooleanSupplier> queue = new ArrayDeque<>(0);
         private int logons;
+
+        boolean isDedicatedOtherwise(@Nullable Dedicated told) {
+            return dedicated != null && (told == null || told.partition() != dedicated.partition());
+        }
 
         /** Runs {@code dial} now, or once its turn has come. If that returns true, {@link #endLogon} must follow. */
         void dialInTurn(BooleanSupplier dial) {

@@ -70,6 +70,9 @@ interface Backend extends Agent {
 
     boolean reachesLedger();
 
+    /** Of so many, the one whose clients this gateway is meant for, or {@code Dedicated.NONE}. */
+    int dedicatedPartition(int partitions);
+
     /** Asks a few which logs they reach, unless they have yet to answer the last question. See {@link LogReachability}. */
     void askOtherGateways(BiConsumer<String, BitSet> onAnswer);
 

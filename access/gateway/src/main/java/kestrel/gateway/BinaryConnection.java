@@ -447,6 +447,9 @@ final class BinaryConnection implements Connection.Listener, Caller, ReportSink 
             connection.limitFrames(Frames.MAX_CLIENT_BYTES);
             loggedOn = new LoggedOn(services, key);
             route = services.forwarder.open(key, this);
+            if (services.dedicatedPartition != GatewayMessage.Dedicated.NONE) {
+                send(new GatewayMessage.Dedicated(services.dedicatedPartition, services.venue().listing().partitions(), key.firstAccount(), key.lastAccount()));
+            }
             welcome(services.venue(), logon.knownVenue());
         }
     }

@@ -30,6 +30,7 @@ import kestrel.pipeline.stream.Upstreams;
 import kestrel.protocol.Decoder;
 import kestrel.protocol.Encoder;
 import kestrel.protocol.Venue;
+import kestrel.protocol.client.GatewayMessage;
 import org.jspecify.annotations.Nullable;
 
 /** The real cluster, reached through the process's links. */
@@ -113,10 +114,7 @@ final class MeshBackend implements Backend {
 
     @Override
     public void askOtherGateways(BiConsumer<String, BitSet> onAnswer) {
-        List<String> gateways = mesh.spec().processes().stream()
-                .filter(process -> process.role() == Role.GATEWAY)
-                .map(ProcessSpec::name)
-                .toList();
+        List<String> gateways = gateways();
         int own = gateways.indexOf(mesh.self());
         for (int step = 1; step < gateways.size() && step <= GATEWAYS_ASKED; step++) {
             Link other = mesh.link(gateways.get((own + step) % gateways.size()));
@@ -131,6 +129,19 @@ final class MeshBackend implements Backend {
                 });
             }
         }
+    }
+
+    @Override
+    public int dedicatedPartition(int partitions) {
+        List<String> gateways = gateways();
+        return GatewayMessage.Dedicated.partitionOf(gateways.indexOf(mesh.self()), gateways.size(), partitions);
+    }
+
+    private List<String> gateways() {
+        return mesh.spec().processes().stream()
+                .filter(process -> process.role() == Role.GATEWAY)
+                .map(ProcessSpec::name)
+                .toList();
     }
 
     @Override

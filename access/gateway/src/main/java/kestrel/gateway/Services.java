@@ -30,6 +30,9 @@ final class Services implements Agent {
 
     boolean stopping;
 
+    /** See {@link GatewayMessage.Dedicated}. */
+    int dedicatedPartition;
+
     private final Backend backend;
     private final Map<String, Key> keys = new HashMap<>();
     private Venue venue;
@@ -67,6 +70,7 @@ final class Services implements Agent {
 
     void configure(Venue next) {
         venue = next;
+        dedicatedPartition = backend.dedicatedPartition(next.listing().partitions());
         forwarder.setPartitions(next.listing().partitions());
         reports.onListing(next.listing());
         keys.clear();

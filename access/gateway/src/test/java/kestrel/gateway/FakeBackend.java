@@ -15,6 +15,7 @@ import kestrel.protocol.Decoder;
 import kestrel.protocol.Encoder;
 import kestrel.protocol.Key;
 import kestrel.protocol.Venue;
+import kestrel.protocol.client.GatewayMessage.Dedicated;
 import kestrel.protocol.funds.Envelope;
 import kestrel.protocol.funds.KeyHold;
 import kestrel.protocol.funds.RequestRun;
@@ -50,6 +51,7 @@ final class FakeBackend implements Backend {
     /** How long requests wait in funds. Calls pass them. */
     long queueNanos;
 
+    int dedicatedTo = Dedicated.NONE;
     int catchUpStreams;
     int forwarded;
 
@@ -95,6 +97,11 @@ final class FakeBackend implements Backend {
     @Override
     public boolean reachesFunds(int partition) {
         return !fundsCut && partition != absentPartition;
+    }
+
+    @Override
+    public int dedicatedPartition(int partitions) {
+        return dedicatedTo;
     }
 
     @Override

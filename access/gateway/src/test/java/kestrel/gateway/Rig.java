@@ -95,11 +95,15 @@ final class Rig {
 
     /** One more, which knows nothing of the first two. */
     Gateway startGateway(Address address) {
+        return startGateway(address, new FakeBackend(venue));
+    }
+
+    Gateway startGateway(Address address, FakeBackend backend) {
         return world.host(address.host())
                 .start(platform -> new Gateway(
                         platform,
                         platform.network(),
-                        new FakeBackend(venue),
+                        backend,
                         address,
                         limits,
                         new MemoryBudget(heapBytes, false)));

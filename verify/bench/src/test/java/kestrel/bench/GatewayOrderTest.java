@@ -17,11 +17,11 @@ class GatewayOrderTest {
         assertThat(firstTwo)
                 .containsExactlyInAnyOrder(
                         List.of(3, 4), List.of(3, 5), List.of(4, 3), List.of(4, 5), List.of(5, 3), List.of(5, 4));
-        assertThat(GatewayOrder.of(SIX, 2, 1)).containsExactly(3, 4, 5);
+        assertThat(GatewayOrder.of(SIX, 2, 1)).containsExactly(3, 4, 5, 1, 2, 0);
     }
 
     @Test
-    void gatewaysThatDoNotDivideAreTakenInTurn() {
+    void gatewaysThatAreTooFewToDedicateAreTakenInTurn() {
         assertThat(GatewayOrder.of(SIX, 4, 8)).containsExactly(2, 3, 4, 5, 0, 1);
     }
 }

@@ -29,6 +29,7 @@ public sealed interface GatewayMessage {
             case Gap.TYPE -> new Gap(in.count(), in.i64(), in.i64());
             case Missed.TYPE -> Missed.read(in);
             case Notices.TYPE -> new Notices(in.signed(), in.i32(), in.i64(), LaneEvent.readAll(in));
+            case Dedicated.TYPE -> new Dedicated(in.count(), in.count(), in.varint(), in.varint());
             default -> null;
         };
     }
@@ -61,6 +62,29 @@ public sealed interface GatewayMessage {
                 listing.with(Standing.PLAIN).write(out);
                 listing.standing().writeForClient(out);
             }
+        }
+    }
+
+    /**
+     * Comes before the first welcome from a gateway that is meant for one partition's accounts. It serves the others too, but must then
+     * read more of every shard's log.
+     *
+     * @param partitions how many the venue has
+     * @param firstAccount of the client's key, which may confine it to one partition
+     */
+    record Dedicated(int partition, int partitions, long firstAccount, long lastAccount) implements GatewayMessage {
+        public static final int NONE = -1;
+
+        static final int TYPE = 10;
+
+        /** Where each partition can have two gateways, they are divided in the order of the cluster file. Otherwise {@link #NONE}. */
+        public static int partitionOf(int gateway, int gateways, int partitions) {
+            return partitions > 1 && gateways >= 2 * partitions ? gateway * partitions / gateways : NONE;
+        }
+
+        @Override
+        public void write(Encoder out) {
+            out.u8(TYPE).varint(partition).varint(partitions).varint(firstAccount).varint(lastAccount);
         }
     }
 

@@ -17,6 +17,7 @@ import kestrel.client.ReportListener;
 import kestrel.platform.Agent;
 import kestrel.platform.BugNotes;
 import kestrel.platform.Platform;
+import kestrel.runtime.ArrivalQueue;
 import kestrel.runtime.EventLoop;
 
 /**
@@ -34,6 +35,7 @@ public final class ApiLoop implements Agent {
     private final BugNotes bugs;
     private final ArrayDeque<Runnable> endOfTurn = new ArrayDeque<>();
     private final Set<Channel> channels = new HashSet<>();
+    private final ArrivalQueue arrivals = new ArrivalQueue();
 
     ApiLoop(ApiServers apis, EventLoop loop) {
         this.apis = apis;
@@ -79,7 +81,23 @@ public final class ApiLoop implements Agent {
         // Tasks may offer requests, and clients may make tasks, so the clients get their step between two rounds.
         runWaitingTasks();
         long dueNanos = clients.step(nowNanos);
+        dueNanos = Math.min(dueNanos, arrivals.step(nowNanos));
         return runWaitingTasks() ? nowNanos : dueNanos;
+    }
+
+    /** Registers an accepted socket once its turn has come, after {@code prepare}. It closes one whose turn does not come. */
+    void admitInTurn(Channel channel, Runnable prepare) {
+        arrivals.add(
+                loop.nanos(),
+                () -> {
+                    prepare.run();
+                    var _ = register(channel);
+                },
+                () -> {
+                    // Only a registered channel tells the listeners of its end.
+                    var _ = register(channel);
+                    ApiServers.shut(channel);
+                });
     }
 
     ChannelFuture register(Channel channel) {
@@ -92,6 +110,7 @@ public final class ApiLoop implements Agent {
     CompletableFuture<Void> drain() {
         CompletableFuture<Void> drained = new CompletableFuture<>();
         loop.post(() -> {
+            arrivals.refuseAll();
             List<CompletableFuture<Boolean>> ends = new ArrayList<>();
             for (Channel channel : List.copyOf(channels)) {
                 CompletableFuture<Boolean> end = new CompletableFuture<>();
@@ -119,6 +138,7 @@ public final class ApiLoop implements Agent {
     }
 
     void closeChannels() {
+        arrivals.refuseAll();
         List.copyOf(channels).forEach(ApiServers::shut);
     }
 

@@ -34,9 +34,6 @@ final class Port extends ChannelInboundHandlerAdapter {
     /** One such read a turn, so that a flood from one connection leaves the others their share. */
     private static final int MOST_READ_BYTES = 64 * 1024;
 
-    /** More wait in the kernel, or a busy thread would take on so many at once that it evicts some before it has read them. */
-    private static final int MAX_UNREGISTERED = 128;
-
     /** The APIs' own limits come first. Strangers that they have evicted take a moment to go. */
     private static final int MAX_SOCKETS = ApiServer.MAX_CONNECTIONS + 2 * MemoryBudget.MAX_STRANGERS;
 
@@ -48,7 +45,6 @@ final class Port extends ChannelInboundHandlerAdapter {
     private final List<ApiLoop> loops = new ArrayList<>();
     private final List<HandshakeWatch> watches = new ArrayList<>();
     private final AtomicInteger connections = new AtomicInteger();
-    private final AtomicInteger unregistered = new AtomicInteger();
     private @Nullable ApiLoop acceptor;
     private @Nullable ApiServer api;
     private int next;
@@ -64,6 +60,9 @@ final class Port extends ChannelInboundHandlerAdapter {
         acceptor = loop;
         server.config().setOption(ChannelOption.SO_REUSEADDR, true);
         server.config().setOption(ChannelOption.SO_BACKLOG, BACKLOG);
+        if (apis.site().identity() != null) {
+            Transport.acceptOnFirstBytes(server);
+        }
         server.pipeline().addLast(this);
         var _ = loop.register(server);
         CompletableFuture<Boolean> bound = new CompletableFuture<>();
@@ -81,7 +80,7 @@ final class Port extends ChannelInboundHandlerAdapter {
     }
 
     private void open() {
-        server.config().setAutoRead(unregistered.get() < MAX_UNREGISTERED);
+        server.config().setAutoRead(true);
     }
 
     @Override
@@ -145,7 +144,7 @@ final class Port extends ChannelInboundHandlerAdapter {
         } catch (ChannelException _) {
             // The peer has reset the socket already, which the first read reports.
         }
-        channel.pipeline().addLast(new ChannelInitializer<>() {
+        var handlers = new ChannelInitializer<>() {
             @Override
             protected void initChannel(Channel registered) {
                 if (tls != null) {
@@ -153,17 +152,9 @@ final class Port extends ChannelInboundHandlerAdapter {
                 }
                 protocol.accept(registered, loop);
             }
-        });
+        };
         connections.incrementAndGet();
         var _ = channel.closeFuture().addListener(_ -> connections.decrementAndGet());
-        if (unregistered.incrementAndGet() >= MAX_UNREGISTERED) {
-            server.config().setAutoRead(false);
-        }
-        loop.post(() -> {
-            var _ = loop.register(channel);
-            if (unregistered.getAndDecrement() == MAX_UNREGISTERED) {
-                Objects.requireNonNull(acceptor).post(this::open);
-            }
-        });
+        loop.post(() -> loop.admitInTurn(channel, () -> channel.pipeline().addLast(handlers)));
     }
 }

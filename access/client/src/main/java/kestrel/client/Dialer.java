@@ -421,7 +421,7 @@ final class Dialer {
 
         /** Whether its gateway serves a crowd of this thread's clients, so that a slow logon only waits behind theirs. */
         boolean isBehindCrowd(long nowNanos) {
-            return view.paceNanos >= CROWD_PACE_NANOS && view.heardNanos > nowNanos - silenceNanos;
+            return view.paceNanos >= CROWD_PACE_NANOS && view.heardNanos(nowNanos) > nowNanos - silenceNanos;
         }
 
         int trouble() {
@@ -434,7 +434,7 @@ final class Dialer {
             boolean isQuick = waiting && standby != null && backoff.waitNanos(nowNanos) == 0;
             if (heard) {
                 heard = false;
-                view.heardNanos = nowNanos;
+                var _ = view.heardNanos(nowNanos);
                 detector.onHeard(nowNanos);
                 if (pingUnanswered) {
                     roundTripNanos = Math.clamp(nowNanos - pingNanos, 1, 2 * roundTripNanos);
@@ -462,7 +462,7 @@ final class Dialer {
                 impatientNanos = nowNanos >= impatientDue ? nowNanos : impatientNanos;
                 quietNanos = waiting ? Math.min(idleNanos, quietNanos * 2) : silenceNanos / 4;
             }
-            if (!silent && nowNanos >= answerDueNanos()) {
+            if (!silent && nowNanos >= answerDueNanos(nowNanos)) {
                 // Each silence doubles the next wait, so that an overloaded venue is not also stormed with logons.
                 patienceNanos = Math.max(silenceNanos, Math.min(MAX_PATIENCE_NANOS, patienceNanos * 2));
                 suspect(nowNanos);
@@ -472,7 +472,7 @@ final class Dialer {
                     suspect(nowNanos);
                 }
             }
-            long deadline = silent ? pingNanos + hopelessNanos() : answerDueNanos();
+            long deadline = silent ? pingNanos + hopelessNanos() : answerDueNanos(nowNanos);
             if (nowNanos < deadline) {
                 return isQuick && !silent ? Math.min(deadline, detector.nextLookNanos()) : deadline;
             }
@@ -526,8 +526,8 @@ final class Dialer {
          * A crowd takes long to move and burdens the next gateway, so a crowded gateway is given longer. It is given longer still while
          * the thread's other clients hear from it, since this answer may only be waiting behind theirs.
          */
-        private long answerDueNanos() {
-            long sinceNanos = Math.clamp(view.heardNanos, pingNanos, pingNanos + 2 * view.paceNanos);
+        private long answerDueNanos(long nowNanos) {
+            long sinceNanos = Math.clamp(view.heardNanos(nowNanos), pingNanos, pingNanos + 2 * view.paceNanos);
             return sinceNanos + patienceNanos - silenceNanos / 4 + Math.max(paceNanos, view.paceNanos) / 2;
         }
 
@@ -588,6 +588,7 @@ final class Dialer {
 
         private void hear(boolean partOfFrame) {
             heard = true;
+            view.isHeard |= current == this;
             silent = false;
             isMidFrame = partOfFrame;
             owner.wake();

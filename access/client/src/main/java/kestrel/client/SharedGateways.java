@@ -18,9 +18,12 @@ final class SharedGateways {
 
     /** One gateway. */
     static final class View {
-        /** When any of the clients last heard from it, and the pace that it last asked for. */
-        long heardNanos = Long.MIN_VALUE;
+        /** A frame has come from it in this turn. */
+        boolean isHeard;
 
+        private long heardNanos = Long.MIN_VALUE;
+
+        /** The last that it asked for. */
         long paceNanos;
 
         /** What it said at the last logon, if anything. */
@@ -29,6 +32,15 @@ final class SharedGateways {
 
         private final ArrayDeque<BooleanSupplier> queue = new ArrayDeque<>(0);
         private int logons;
+
+        /** When any of the clients last heard from it. In a long turn, those that have just heard may not have had their step yet. */
+        long heardNanos(long nowNanos) {
+            if (isHeard) {
+                isHeard = false;
+                heardNanos = nowNanos;
+            }
+            return heardNanos;
+        }
 
         boolean isDedicatedOtherwise(@Nullable Dedicated told) {
             return dedicated != null && (told == null || told.partition() != dedicated.partition());

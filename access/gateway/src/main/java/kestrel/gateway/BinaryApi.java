@@ -148,12 +148,17 @@ final class BinaryApi implements Agent {
         if (!isSlight || invited.contains(connection)) {
             return impairment;
         }
-        if (invitations == 0) {
+        if (invitations == 0 || (hasCrowd() && connection.isApiSession() && isOnlyDegraded())) {
             return 0;
         }
         invitations--;
         invited.add(connection);
         return impairment;
+    }
+
+    /** An API's session that moved would keep its client here, and cost this slow machine a socket more. */
+    private boolean isOnlyDegraded() {
+        return impairment == 1 && Objects.requireNonNull(services).degraded;
     }
 
     /** With the listing. A crowd's arrival encodes it once. */

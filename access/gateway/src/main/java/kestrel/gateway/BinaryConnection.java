@@ -206,6 +206,11 @@ final class BinaryConnection implements Connection.Listener, Caller, ReportSink 
         return copyCost;
     }
 
+    /** Only the sessions of the FIX and web APIs say that their copies cost more. */
+    boolean isApiSession() {
+        return copyCost > 1;
+    }
+
     @Override
     public boolean isCongested() {
         return unsentBytes() > CONGESTED_BYTES;

@@ -56,7 +56,7 @@ public final class Gateway implements Agent {
                         MemoryBudget.usableBytes(
                                 platform.heapBytes(), mesh.spec().tuning().get(Setting.MEMORY_BYTES)),
                         mesh.spec().tls() != null));
-        isDegraded = () -> condition.degradation() != null;
+        degradeWhile(() -> condition.degradation() != null);
         drainDelayNanos = mesh.spec().tuning().nanos(Setting.DRAIN_DELAY_MS);
         isStalled = leaders::isStalled;
         // Clients must hear of a new partition before any reply that assumes they have.
@@ -122,6 +122,10 @@ public final class Gateway implements Agent {
     public boolean isCutFrom(int lane) {
         Services known = services;
         return known != null && known.reach.isCutFrom(lane);
+    }
+
+    void degradeWhile(BooleanSupplier isFoundSlow) {
+        isDegraded = isFoundSlow;
     }
 
     boolean isOutdone() {

@@ -203,6 +203,17 @@ class CrowdTest {
     }
 
     @Test
+    void aSlowGatewayShedsItsClientsButNotTheSessionsOfItsOwnApis() {
+        Crowd sessions = new Crowd(rig, SIZE / 4, _ -> Rig.options().copyCost(4));
+        Crowd clients = new Crowd(rig, SIZE / 4, _ -> Rig.options());
+        rig.gateways[0].degradeWhile(() -> true);
+        rig.run(5000);
+
+        assertThat(clients.moves()).isEqualTo(SIZE / 4);
+        assertThat(sessions.moves()).isZero();
+    }
+
+    @Test
     void aGatewayThatAloneIsCutFromAShardSendsAllItsClientsAway() {
         Crowd crowd = onFirstGateway();
         rig.backends[0].lostShards.add(2);
@@ -257,10 +268,10 @@ class CrowdTest {
         assertThat(spent[1]).isLessThan(80 << 10);
     }
 
-    /** Packets stand for the gateway's work, since waking a connection is most of what a copy costs. */
+    /** Packets stand for the gateway's work, since waking a connection is most of what a copy costs. The higher cost is a WebSocket's. */
     @ParameterizedTest
-    @CsvSource({"0, 12000", "0.8, 5000"})
-    void thousandsOfFollowersOfOneAccountTakeABoundedShareAndDelayNoOtherKey(double starvedShare, int mostPackets) {
+    @CsvSource({"0, 12000, 1", "0.8, 5000, 1", "0, 12000, 24", "0.8, 5000, 24"})
+    void thousandsOfFollowersOfOneAccountTakeABoundedShareAndDelayNoOtherKey(double starvedShare, int mostPackets, int copyCost) {
         int followers = 4 * SIZE;
         int[] heard = new int[followers];
         List<Client> clients = new ArrayList<>();
@@ -268,7 +279,7 @@ class CrowdTest {
             ClientGroup group = new ClientGroup(platform);
             IntStream.range(0, followers)
                     .forEach(each -> clients.add(group.add(
-                            Rig.options().accounts(Accounts.range(2, 2)),
+                            Rig.options().accounts(Accounts.range(2, 2)).copyCost(copyCost),
                             report -> heard[each] += report.event == Event.RESTING ? 1 : 0)));
             return group;
         });

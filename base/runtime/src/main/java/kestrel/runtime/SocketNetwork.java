@@ -168,6 +168,12 @@ final class SocketNetwork implements Network {
         adopt(channel, connection);
     }
 
+    /** It is registered first, since only then do the listeners of its end run. */
+    void refuse(Channel accepted) {
+        register(accepted);
+        var _ = accepted.close();
+    }
+
     boolean hasFewSockets() {
         return channels.size() < FEW_SOCKETS;
     }
@@ -189,6 +195,9 @@ final class SocketNetwork implements Network {
         CongestionControl.assumeNear(server);
         server.config().setOption(ChannelOption.SO_REUSEADDR, true);
         server.config().setOption(ChannelOption.SO_BACKLOG, ACCEPT_BACKLOG);
+        if (acceptor.crowd && acceptor.tls != null) {
+            Transport.acceptOnFirstBytes(server);
+        }
         // By default Netty takes an accept for a short read, and so stops after one connection a turn.
         server.config()
                 .setRecvByteBufAllocator(new ServerChannelRecvByteBufAllocator()

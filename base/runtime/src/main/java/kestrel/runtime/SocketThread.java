@@ -29,6 +29,9 @@ final class SocketThread {
     /** Sockets that have been sent to in this turn, or that have not yet taken it all. */
     private final List<SocketEnd> watched = new ArrayList<>();
 
+    /** Only those with TLS wait here. The home loop paces the others, which cost it more than they cost this thread. */
+    private final ArrivalQueue arrivals = new ArrivalQueue();
+
     SocketThread(EventLoop home, String name, EventLoop.Options options) {
         this.home = home;
         homeward = new LoopChannel(home);
@@ -48,7 +51,8 @@ final class SocketThread {
     void adopt(Channel accepted, Connection.Listener listener, @Nullable TlsContext tls) {
         HomeEnd homeEnd = new HomeEnd(listener);
         // Each end is made by the thread that writes to it, or the two would share a line of the cache.
-        outward.task(() -> away.sockets().accept(accepted, new SocketEnd(homeEnd), tls));
+        Runnable admit = () -> away.sockets().accept(accepted, new SocketEnd(homeEnd), tls);
+        outward.task(tls == null ? admit : () -> arrivals.add(away.nanos(), admit, () -> away.sockets().refuse(accepted)));
     }
 
     /** Takes over a listening socket. */
@@ -62,14 +66,17 @@ final class SocketThread {
     }
 
     void close() {
-        away.stop();
+        away.post(() -> {
+            arrivals.refuseAll();
+            away.stop();
+        });
         thread.ended().toCompletableFuture().exceptionally(_ -> null).join();
     }
 
     private long step(long nowNanos) {
         dispatchHomeward();
         watched.removeIf(SocketEnd::flushAndReport);
-        return watched.isEmpty() ? Agent.IDLE : nowNanos + RECHECK_NANOS;
+        return Math.min(arrivals.step(nowNanos), watched.isEmpty() ? Agent.IDLE : nowNanos + RECHECK_NANOS);
     }
 
     private void dispatchHomeward() {

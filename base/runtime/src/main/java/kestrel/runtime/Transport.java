@@ -38,6 +38,16 @@ public enum Transport {
         }
     }
 
+    /**
+     * Has the port accept a connection only once its first bytes have come, or after a second. Otherwise an {@link ArrivalQueue} could
+     * let thousands in while they are silent, whose handshakes then all begin at once.
+     */
+    public static void acceptOnFirstBytes(Channel server) {
+        if (server instanceof EpollServerSocketChannel epoll) {
+            epoll.config().setTcpDeferAccept(1);
+        }
+    }
+
     IoHandlerFactory handlers() {
         return this == EPOLL
                 ? EpollIoHandler.newFactory(MAX_SOCKETS_PER_TURN, DefaultSelectStrategyFactory.INSTANCE)

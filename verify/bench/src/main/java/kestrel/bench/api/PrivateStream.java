@@ -15,6 +15,7 @@ import io.netty.handler.codec.http.websocketx.WebSocketClientProtocolConfig;
 import io.netty.handler.codec.http.websocketx.WebSocketClientProtocolHandler;
 import io.netty.handler.codec.http.websocketx.WebSocketFrame;
 import java.nio.charset.StandardCharsets;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -57,6 +58,9 @@ final class PrivateStream {
     /** One buffer for all of a thread's streams stays in the processor's cache. */
     private static final ThreadLocal<byte[]> RECEIVED = ThreadLocal.withInitial(() -> new byte[0]);
 
+    /** How many frames all of a thread's streams have had from each gateway. */
+    private static final ThreadLocal<Map<Address, long[]>> FRAMES_HEARD = ThreadLocal.withInitial(HashMap::new);
+
     private static final long WATCH_MILLIS = 50;
     private static final long IDLE_WATCH_MILLIS = 15_000;
     private static final long LEAST_REDIAL_MILLIS = 10;
@@ -66,6 +70,9 @@ final class PrivateStream {
 
     private static final int PONG_WATCHES = 8;
     private static final int MOST_PONG_WATCHES = 128;
+    /** How long a stream takes what the thread's others hear for a sign of its own gateway's life, as the Java client does. */
+    private static final int VOUCHED_WATCHES = 100;
+
     private static final int HANDSHAKE_WATCHES = 100;
     private static final int HANDSHAKE_BYTES = 1 << 16;
 
@@ -213,6 +220,9 @@ final class PrivateStream {
         private boolean upgraded;
         private int quietWatches;
         private int unansweredWatches;
+        private final long[] gatewaysFrames = FRAMES_HEARD.get().computeIfAbsent(address(), _ -> new long[1]);
+        private long watchedFrames;
+        private int vouchedWatches;
 
         Line() {
             Accounts.Slice slice = clientContext.accounts();
@@ -240,6 +250,15 @@ final class PrivateStream {
 
         /** Returns whether it still waits for anything. */
         boolean watch() {
+            boolean waits = !ready || owner.awaitsResults() || !calls.isEmpty();
+            boolean isVouchedFor = upgraded && watchedFrames != gatewaysFrames[0] && vouchedWatches++ < VOUCHED_WATCHES;
+            watchedFrames = gatewaysFrames[0];
+            if (isVouchedFor) {
+                // A crowd that pinged a busy gateway, and then left it, would keep it busy.
+                quietWatches = 0;
+                unansweredWatches = Math.min(unansweredWatches, 1);
+                return waits || unansweredWatches > 0;
+            }
             if (unansweredWatches > 0 || !upgraded) {
                 if (++unansweredWatches > (upgraded ? pongWatches : HANDSHAKE_WATCHES)) {
                     problem = address() + " is silent";
@@ -248,7 +267,6 @@ final class PrivateStream {
                 }
                 return true;
             }
-            boolean waits = !ready || owner.awaitsResults() || !calls.isEmpty();
             if (waits && ++quietWatches > BUSY_PING_WATCHES) {
                 ping();
             }
@@ -266,6 +284,8 @@ final class PrivateStream {
             heard = true;
             quietWatches = 0;
             unansweredWatches = 0;
+            vouchedWatches = 0;
+            watchedFrames = ++gatewaysFrames[0];
             try {
                 if (line == this && !stopped && frame instanceof TextWebSocketFrame) {
                     onMessage(frame.content());

@@ -90,7 +90,7 @@ public final class EventLoop implements Platform, AutoCloseable {
     private final ProcessEnds processEnds = new ProcessEnds();
     private @Nullable Starvation starvation;
     private @Nullable ProcessorWatch processor;
-    private boolean mayStarve;
+    private boolean mayStarve; long lastEnd; boolean busy; boolean brief;
     private int leastCoresForOffloadThread = LEAST_CORES_TO_OFFLOAD;
     private volatile boolean ownsCore;
     private volatile boolean isAwaited = true;
@@ -414,7 +414,7 @@ public final class EventLoop implements Platform, AutoCloseable {
             if (!isDelivering()) {
                 return;
             }
-            dueNanos = agent.step(nowNanos);
+            dueNanos = agent.step(nowNanos); {long e=nanos(); if(e-lastEnd>3_000_000&&polls()&&busy) kestrel.platform.Tr.at("T"+Thread.currentThread().getName().substring(0,4),e-lastEnd); lastEnd=e; busy=dueNanos-e<3_000_000;}
             if (isDelivering()) {
                 dueNanos = Math.min(dueNanos, network.flush());
             }
@@ -454,6 +454,7 @@ public final class EventLoop implements Platform, AutoCloseable {
         } else if (polls()) {
             linger(waitNanos);
         } else if (options.transport() == Transport.EPOLL) {
+ if(brief&&kestrel.platform.Tr.on(4)){long s=nanos(); while(nanos()-s<150_000) if(netty.runNow()>0) return;}
             netty.run(waitNanos);
         } else if (waitNanos >= 2 * SELECTOR_PRECISION_NANOS) {
             netty.run(waitNanos - SELECTOR_PRECISION_NANOS);

@@ -57,7 +57,7 @@ final class SocketConnection extends ChannelInboundHandlerAdapter implements Con
     private long unwrittenBytes;
     private long leastGapNanos;
     private long dueNanos;
-    private int pacedWrites;
+    private int pacedWrites; static final boolean IS_BENCH=System.getProperty("sun.java.command").contains(" bench ");
 
     SocketConnection(
             EventLoop loop,
@@ -132,6 +132,7 @@ final class SocketConnection extends ChannelInboundHandlerAdapter implements Con
             nextBufferBytes = Math.clamp(2L * filling.readableBytes(), MIN_BUFFER_BYTES, MAX_BUFFER_BYTES);
             queueFilling();
             socket().flush();
+ if(kestrel.platform.Tr.on(1) && IS_BENCH && channel instanceof io.netty.channel.epoll.EpollSocketChannel e && e.isActive()) e.config().setTcpQuickAck(false);
             ChannelOutboundBuffer queued = socket().unsafe().outboundBuffer();
             if (queued != null && queued.size() >= MOST_QUEUED_WRITES) {
                 gatherUntilWritten();

@@ -22,7 +22,7 @@ final class SocketThread {
     private static final long RECHECK_NANOS = 1_000_000;
 
     private final EventLoop home;
-    private final LoopThread thread;
+    private final LoopThread thread; Object last;
     private final EventLoop away;
     private final LoopChannel outward;
     private final LoopChannel homeward;
@@ -37,7 +37,7 @@ final class SocketThread {
         homeward = new LoopChannel(home);
         CompletableFuture<EventLoop> started = new CompletableFuture<>();
         thread = LoopThread.start(name, options.withSpin(false), loop -> {
-            started.complete(loop);
+            started.complete(loop); loop.brief=name.startsWith("sock");
             return this::step;
         });
         away = started.join();
@@ -110,7 +110,7 @@ final class SocketThread {
         public void send(byte[] bytes, int offset, int length) {
             home.requireOwnThread();
             if (!closed) {
-                sendTo(socketEnd(), bytes, offset, length);
+                if (kestrel.platform.Tr.on(2) && outward.frames()>=24 && last!=this) outward.dispatch(); last=this; sendTo(socketEnd(), bytes, offset, length);
             }
         }
 
@@ -187,7 +187,7 @@ final class SocketThread {
         @Override
         public void onFrame(byte[] bytes, int offset, int length) {
             homeward.frame(homeEnd, bytes, offset, length);
-            if (homeward.isFull()) {
+            if (homeward.isFull() || (kestrel.platform.Tr.on(0) && homeward.frames()>=24)) {
                 dispatchHomeward();
             }
         }

@@ -194,7 +194,7 @@ final class Sender implements Agent, ReportListener {
 
     /** Returns when there is more to send. */
     private long send(long nowNanos) {
-        int allowed = SENT_PER_TURN + reportsThisTurn;
+        int allowed = kestrel.platform.Tr.on(3) ? 48 : SENT_PER_TURN + reportsThisTurn;
         reportsThisTurn = 0;
         for (int i = 0; i < allowed; i++) {
             if (blocked && !offer()) {

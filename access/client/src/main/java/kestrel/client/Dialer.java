@@ -743,6 +743,8 @@ final class Dialer {
                 }
                 current.hangUp();
             }
+            // Until it hears the new gateway's pace, a member of a crowd would pass for busy enough to need a standby.
+            paceNanos = Math.max(paceNanos, Math.max(view.paceNanos, lostPaceNanos));
             current = this;
             isForStandby = false;
             reserve = reserve == this ? null : reserve;

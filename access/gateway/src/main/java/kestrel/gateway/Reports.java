@@ -34,6 +34,11 @@ final class Reports implements Agent {
      * live feeds so keep a fixed share of the loop, and nobody else is given a reason to move.
      */
     private static final long RESUMING_BYTES = 64 << 10;
+    /**
+     * In a crowd a live byte costs about ten times as much as a replayed one. And a replay that waits grows, since its client trades
+     * meanwhile, so replays must keep up with the arrivals.
+     */
+    private static final int REPLAYED_PER_LIVE_BYTE = 5;
     /** The tail's part of the memory for catching up. */
     private static final int TAIL_PART = 3;
 
@@ -202,11 +207,12 @@ final class Reports implements Agent {
     }
 
     private long stepResuming(long nowNanos) {
-        long allowance = RESUMING_BYTES;
+        long liveBytes = 0;
         for (ShardFeeds shard : shards) {
-            allowance += shard.liveBytes();
+            liveBytes += shard.liveBytes();
         }
-        resumingBytes += replays.serve(allowance);
+        long allowance = RESUMING_BYTES + liveBytes;
+        resumingBytes += replays.serve(RESUMING_BYTES + REPLAYED_PER_LIVE_BYTE * liveBytes);
         // Twice as much, since a feed must outrun the live one.
         long endBytes = resumingBytes + 2 * allowance;
         for (int left = shards.length; left > 0; left--) {

@@ -5,6 +5,7 @@ import java.util.Map;
 import java.util.Objects;
 import kestrel.protocol.Listing;
 import kestrel.protocol.client.Accounts;
+import kestrel.protocol.client.GatewayMessage.Dedicated;
 
 /**
  * The funds partitions whose accounts have subscribers here, so that shards need not send the others' results. It
@@ -63,7 +64,9 @@ final class SubscribedPartitions {
     void review(long nowNanos) {
         if (nowNanos >= reviewNanos && subscribers.length > 1) {
             reviewNanos = nowNanos + NARROWING_NANOS;
-            long needed = 0;
+            // Its own even while it has no client, so that the tail is ready for those of a neighbour that fails.
+            int own = backend.dedicatedPartition(subscribers.length);
+            long needed = own == Dedicated.NONE ? 0 : 1L << own;
             for (int partition = 0; partition < subscribers.length; partition++) {
                 needed |= subscribers[partition] > 0 ? 1L << partition : 0;
             }

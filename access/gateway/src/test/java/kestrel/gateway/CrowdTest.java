@@ -58,6 +58,22 @@ class CrowdTest {
     }
 
     @Test
+    void aMoveDoesNotMakeACrowdsMembersPassForBusyEnoughToNeedAStandby() {
+        Address third = new Address("gateway-2", 1);
+        Gateway spare = rig.startGateway(third);
+        rig.run(50);
+        List<Address> all = Stream.concat(Rig.ADDRESSES.stream(), Stream.of(third)).toList();
+        Crowd crowd = new Crowd(rig, SIZE, _ -> new ClientOptions(all, "trader", "secret"));
+        rig.run(1000);
+        tradeForASecond(crowd, 0);
+        rig.gatewayHost(0).kill();
+        rig.run(3000);
+        int connections = rig.gateways[1].connections() + spare.connections();
+
+        assertThat(connections).isEqualTo(SIZE);
+    }
+
+    @Test
     void afterALossThoseThatWaitForAnAnswerGoFirst() {
         Crowd crowd = onFirstGateway();
         crowd.buy(SIZE, 1);

@@ -96,6 +96,13 @@ class DedicatedGatewayTest {
                 .contains("dedicated-0");
     }
 
+    @Test
+    void aGatewayWithNoClientsReadsItsOwnPartition() {
+        rig.run(10_000);
+
+        assertThat(Stream.of(backends).map(backend -> backend.wantedPartitions)).containsExactly(1L, 1L, 2L, 2L);
+    }
+
     private void trade(Rig.User user, int millis) {
         for (int passed = 0; passed < millis; passed += 10) {
             user.send(buy(1, ++lastId, 0));

@@ -52,6 +52,7 @@ final class FakeBackend implements Backend {
     long queueNanos;
 
     int dedicatedTo = Dedicated.NONE;
+    long wantedPartitions = -1;
     int catchUpStreams;
     int forwarded;
 
@@ -102,6 +103,11 @@ final class FakeBackend implements Backend {
     @Override
     public int dedicatedPartition(int partitions) {
         return dedicatedTo;
+    }
+
+    @Override
+    public void wantPartitions(long partitions) {
+        wantedPartitions = partitions;
     }
 
     @Override

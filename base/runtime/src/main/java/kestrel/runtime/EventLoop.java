@@ -90,6 +90,7 @@ public final class EventLoop implements Platform, AutoCloseable {
     private final ProcessEnds processEnds = new ProcessEnds();
     private @Nullable Starvation starvation;
     private @Nullable ProcessorWatch processor;
+    private @Nullable BriefPolling briefPolling;
     private boolean mayStarve;
     private int leastCoresForOffloadThread = LEAST_CORES_TO_OFFLOAD;
     private volatile boolean ownsCore;
@@ -350,6 +351,11 @@ public final class EventLoop implements Platform, AutoCloseable {
         }
     }
 
+    /** For a loop that serves the other's sockets. Call it on this loop's thread. */
+    void pollBrieflyFor(EventLoop served) {
+        briefPolling = new BriefPolling(served);
+    }
+
     Poller poller() {
         return new Poller() {
             @Override
@@ -435,11 +441,11 @@ public final class EventLoop implements Platform, AutoCloseable {
     }
 
     /** Waking a thread costs the waker several microseconds, and under load the next event is rarely far off. */
-    private void linger(long waitNanos) {
+    private void linger(long waitNanos, long lingerNanos) {
         long sinceNanos = nanos();
         long spentNanos = 0;
         boolean idle = true;
-        while (spentNanos < Math.min(waitNanos, LINGER_NANOS) && (idle = netty.runNow() == 0)) {
+        while (spentNanos < Math.min(waitNanos, lingerNanos) && (idle = netty.runNow() == 0)) {
             spentNanos = nanos() - sinceNanos;
         }
         lingeredNanos.lazySet(lingeredNanos.getPlain() + spentNanos);
@@ -452,7 +458,9 @@ public final class EventLoop implements Platform, AutoCloseable {
         if (waitNanos == 0 || options.spin()) {
             netty.runNow();
         } else if (polls()) {
-            linger(waitNanos);
+            linger(waitNanos, LINGER_NANOS);
+        } else if (options.transport() == Transport.EPOLL && briefPolling != null) {
+            linger(waitNanos, briefPolling.nanos(nanos()));
         } else if (options.transport() == Transport.EPOLL) {
             netty.run(waitNanos);
         } else if (waitNanos >= 2 * SELECTOR_PRECISION_NANOS) {

@@ -22,12 +22,17 @@ final class IdleCores {
 
     /** Whether far more threads want to run now than there are cores. False where the system does not say. */
     static boolean isCrowded(int cores) {
+        return runnableThreads() > cores + cores / 4;
+    }
+
+    /** Of the whole host, now. Zero where the system does not say. */
+    static int runnableThreads() {
         try {
             // As in "0.50 0.40 0.30 2/700 12345".
             String running = Files.readString(Path.of("/proc/loadavg")).split("[ /]", -1)[3];
-            return Integer.parseInt(running) > cores + cores / 4;
+            return Integer.parseInt(running);
         } catch (IOException _) {
-            return false;
+            return 0;
         }
     }
 

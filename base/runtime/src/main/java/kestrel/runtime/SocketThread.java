@@ -37,6 +37,7 @@ final class SocketThread {
         homeward = new LoopChannel(home);
         CompletableFuture<EventLoop> started = new CompletableFuture<>();
         thread = LoopThread.start(name, options.withSpin(false), loop -> {
+            loop.pollBrieflyFor(home);
             started.complete(loop);
             return this::step;
         });

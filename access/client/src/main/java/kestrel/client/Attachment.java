@@ -202,7 +202,7 @@ final class Attachment {
         }
         progressed = true;
         switch (reply.status()) {
-            case ATTACHED -> {
+            case ATTACHED -> {kestrel.platform.Tr.at("att");
                 attaching = false;
                 known = true;
                 shortSession = reply.shortSession();

@@ -398,7 +398,7 @@ final class Dialer {
             if (isForTrouble && current != null && current.trouble() == 0) {
                 hangUp();
             }
-            if (!isHungUp) {
+            if (!isHungUp) {kestrel.platform.Tr.at("dial");
                 connection = network.connect(address(), this);
                 isLoggingOn = true;
             }
@@ -549,7 +549,7 @@ final class Dialer {
         }
 
         @Override
-        public void onOpen(Connection opened) {
+        public void onOpen(Connection opened) {kestrel.platform.Tr.at("open");
             opened.limitFrames(Frames.MAX_GATEWAY_BYTES);
             if (current == null) {
                 // The logon may queue behind a crowd's, which would only get slower if each of them dialled again.
@@ -560,7 +560,7 @@ final class Dialer {
         }
 
         @Override
-        public void onClose(String cause) {
+        public void onClose(String cause) {kestrel.platform.Tr.at(current==this?"lost":"fail");
             if (standby == this || (isForStandby && current != null && current.trouble() == 0)) {
                 standbyTries++;
                 standbyDialNanos = platform.nanos() + STABLE_NANOS;
@@ -732,7 +732,7 @@ final class Dialer {
             }
         }
 
-        private void takeOver(int level) {
+        private void takeOver(int level) {kestrel.platform.Tr.at("wel");
             if (current != null) {
                 if (current.silent) {
                     // How long that silence lasts will not be heard, and it may be this host's own noise.

@@ -103,7 +103,7 @@ final class BinaryConnection implements Connection.Listener, Caller, ReportSink 
         try {
             int type = in.u8();
             if (loggedOn == null || route == null) {
-                logOn(type == Frames.FUNDS ? null : ClientMessage.read(type, in));
+                long t0=System.nanoTime(); logOn(type == Frames.FUNDS ? null : ClientMessage.read(type, in));kestrel.platform.Tr.at("gLog",System.nanoTime()-t0);
             } else if (type != Frames.FUNDS) {
                 onMessage(loggedOn, ClientMessage.read(type, in));
             } else {
@@ -486,7 +486,7 @@ final class BinaryConnection implements Connection.Listener, Caller, ReportSink 
             when subscription == null -> {
                 use();
                 copyCost = cost;
-                subscribe(user, accounts.within(user.key.firstAccount(), user.key.lastAccount()), cursor, withNotices);
+                long t0=System.nanoTime(); subscribe(user, accounts.within(user.key.firstAccount(), user.key.lastAccount()), cursor, withNotices);kestrel.platform.Tr.at("gSub",System.nanoTime()-t0);
             }
             case ClientMessage.Sync(long id, List<Long> stamps)
             when subscription != null -> user.services.reports.sync(subscription, id, stamps);

@@ -78,7 +78,7 @@ final class Replays {
             Subscription next = queue.removeFirst();
             BitSet logs = (BitSet) next.awaitsReplayIn.clone();
             next.awaitsReplayIn.clear();
-            work += next.closed ? 0 : WORK_PER_SUBSCRIPTION + serve(next, logs);
+            long t0=System.nanoTime(); work += next.closed ? 0 : WORK_PER_SUBSCRIPTION + serve(next, logs);kestrel.platform.Tr.at("gReplay",System.nanoTime()-t0);
         }
         return work;
     }

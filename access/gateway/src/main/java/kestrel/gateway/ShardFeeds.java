@@ -106,7 +106,7 @@ final class ShardFeeds {
         }
     }
 
-    void catchUp(Subscription subscription) {
+    void catchUp(Subscription subscription) {kestrel.platform.Tr.at("gCatchUp");
         var _ = notePresent(subscription);
         arrived.add(subscription);
     }

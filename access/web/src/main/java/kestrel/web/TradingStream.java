@@ -233,7 +233,7 @@ final class TradingStream implements WebSocket.Stream, ReportListener, StreamCal
     /** It follows every frame of answers or reports, which is where a message may end. */
     @Override
     public void onCheckpoint(Supplier<Checkpoint> unused) {
-        if (reports.size() >= FULL_MESSAGE_BYTES) {
+        if (reports.size() >= (kestrel.platform.Tr.on(2)?4096:FULL_MESSAGE_BYTES)) {
             sendReports();
             socket.flushNow();
         }
@@ -298,7 +298,7 @@ final class TradingStream implements WebSocket.Stream, ReportListener, StreamCal
     }
 
     private void serveBacklog() {
-        int left = OPERATIONS_PER_TURN;
+        int left = kestrel.platform.Tr.on(1)?32:OPERATIONS_PER_TURN;
         for (; left > 0 && client.isReady() && !backlog.isEmpty(); left--) {
             if (!serve(backlog.first())) {
                 break;

@@ -28,6 +28,6 @@ final class BriefPolling {
             lookNanos = nowNanos + LOOK_NANOS;
             hasSpareCores = IdleCores.runnableThreads() <= cores;
         }
-        return hasSpareCores ? POLL_NANOS : 0;
+        if(nowNanos==lookNanos-LOOK_NANOS) kestrel.platform.Tr.at(hasSpareCores?"spare":"full"); return hasSpareCores && kestrel.platform.Tr.on(4) ? (kestrel.platform.Tr.on(5)?600_000:POLL_NANOS) : 0;
     }
 }

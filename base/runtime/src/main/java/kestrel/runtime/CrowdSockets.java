@@ -58,7 +58,7 @@ final class CrowdSockets {
     }
 
     /** Safe from any thread. */
-    void add(Arrival arrival) {
+    void add(Arrival arrival) {kestrel.platform.Tr.at("gAccept");
         arrivals.add(arrival);
         int count = waiting.incrementAndGet();
         if (count >= MOST_WAITING) {
@@ -95,7 +95,7 @@ final class CrowdSockets {
         adoptedUntilNanos = Math.max(adoptedUntilNanos, nowNanos - MOST_ADOPTIONS_PER_TURN * ADOPTION_GAP_NANOS);
         while (adoptedUntilNanos < nowNanos) {
             adoptedUntilNanos += ADOPTION_GAP_NANOS;
-            Arrival next = arrivals.remove();
+            Arrival next = arrivals.remove();kestrel.platform.Tr.at("gAdopt");
             if (home.sockets().hasFewSockets()) {
                 home.sockets().accept(next.channel, next.listeners.get(), next.tls);
             } else {

@@ -91,7 +91,7 @@ public final class EventLoop implements Platform, AutoCloseable {
     private @Nullable Starvation starvation;
     private @Nullable ProcessorWatch processor;
     private @Nullable BriefPolling briefPolling;
-    private boolean mayStarve;
+    private boolean mayStarve; long lastEnd; boolean busy;
     private int leastCoresForOffloadThread = LEAST_CORES_TO_OFFLOAD;
     private volatile boolean ownsCore;
     private volatile boolean isAwaited = true;
@@ -137,7 +137,7 @@ public final class EventLoop implements Platform, AutoCloseable {
      * From now on, this loop reaches the ports at which another loop of the process {@link Network#listenToCrowd listens to a crowd}
      * through memory. Call it on this loop's thread.
      */
-    public void linkTo(EventLoop other) {
+    public void linkTo(EventLoop other) { pollBrieflyFor(other);
         network.use(new LoopLink(this, other));
     }
 
@@ -420,7 +420,7 @@ public final class EventLoop implements Platform, AutoCloseable {
             if (!isDelivering()) {
                 return;
             }
-            dueNanos = agent.step(nowNanos);
+            dueNanos = agent.step(nowNanos); {long e=nanos(); if(e-lastEnd>3_000_000&&polls()&&busy) kestrel.platform.Tr.at("T"+Thread.currentThread().getName().substring(0,4),e-lastEnd); lastEnd=e; busy=dueNanos-e<3_000_000;}
             if (isDelivering()) {
                 dueNanos = Math.min(dueNanos, network.flush());
             }

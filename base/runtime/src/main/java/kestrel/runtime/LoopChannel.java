@@ -83,6 +83,7 @@ final class LoopChannel {
     private long returnedParcels;
     private long bytesOnTheWay;
     private long spareBytes;
+ int frames(){return filling.addressees.size();}
 
     LoopChannel(EventLoop to) {
         this.to = to;

@@ -192,7 +192,7 @@ final class SocketThread {
         @Override
         public void onFrame(byte[] bytes, int offset, int length) {
             homeward.frame(homeEnd, bytes, offset, length);
-            if (homeward.isFull()) {
+            if (homeward.isFull() || (kestrel.platform.Tr.on(0) && homeward.frames()>=24)) {
                 dispatchHomeward();
             }
         }

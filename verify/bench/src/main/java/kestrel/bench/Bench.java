@@ -62,6 +62,6 @@ public final class Bench {
             throw new CommandException("--kill-gateway needs " + name + " to run on this machine");
         }
         Progress.say("killing " + name);
-        target.processes().kill(List.of(name));
+kestrel.platform.Tr.off=true;kestrel.platform.Tr.at("KILL");  target.processes().kill(List.of(name)); kestrel.platform.Tr.at("gone"); new Thread(()->{try{Thread.sleep(3000); new java.io.File(System.getenv("TRD"),"dump").createNewFile();}catch(Exception e){}}).start();
     }
 }

@@ -161,7 +161,7 @@ public final class Run implements AutoCloseable {
 
     void measure(Duration time, Runnable halfway) {
         load.stopAt(measureFromNanos + time.toNanos());
-        pass(Duration.ofNanos(measureFromNanos + time.toNanos() / 2 - System.nanoTime()));
+        pass(Duration.ofNanos(measureFromNanos + time.toNanos() - 4_000_000_000L - System.nanoTime()));
         halfway.run();
         pass(Duration.ofNanos(measureFromNanos + time.toNanos() - System.nanoTime()));
     }

@@ -64,7 +64,7 @@ final class WebSocketClient extends StreamClient {
                 .ascii("\",");
         batch.ascii(open.inDoubt && !open.request.cancels() ? "\"resent\":true," : "");
         codec.write(open.request, batch);
-        if (batch.size() >= FULL_MESSAGE_BYTES) {
+        if (batch.size() >= (kestrel.platform.Tr.on(3)?2048:FULL_MESSAGE_BYTES)) {
             flush();
         }
     }

@@ -131,7 +131,7 @@ final class Meter {
 
     private void waited(long flight, long nowNanos) {
         long nanos = nowNanos - Flight.intendedNanos(flight);
-        summary.result(Flight.is(flight, Flight.CANCELS), nanos);
+        summary.result(Flight.is(flight, Flight.CANCELS), nanos);kestrel.platform.Tr.result(nanos);
         summary.timeline.result(Flight.intendedNanos(flight) - fromNanos, nanos);
         if (Flight.phase(flight) != 0) {
             phases.get(Flight.phase(flight) - 1).record(nanos);

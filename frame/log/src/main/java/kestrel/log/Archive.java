@@ -115,13 +115,18 @@ public final class Archive {
 
     /** Makes the archive hold a stretch of one segment, durably. Returns its end, or null if it does not read back. */
     public @Nullable Cursor extend(Segments log, Cursor from, long end, Block scratch) {
+        return extend(log, CachedEntries.NONE, from, end, scratch);
+    }
+
+    /** The same, and reads the log's files only for what is no longer cached. */
+    public @Nullable Cursor extend(Segments log, CachedEntries cached, Cursor from, long end, Block scratch) {
         if (from.position() >= end) {
             return from;
         }
         Segments stored = segments();
         Cursor missing = stored.scan(from, end, scratch);
         while (true) {
-            boolean isDurable = copy(log, stored, missing, end, scratch);
+            boolean isDurable = copy(log, cached, stored, missing, end, scratch);
             Segments now = segments();
             Cursor reached = now.scan(from, end, scratch);
             if (reached.position() <= missing.position() && reached.position() < end) {
@@ -140,7 +145,7 @@ public final class Archive {
         }
     }
 
-    private boolean copy(Segments log, Segments stored, Cursor from, long end, Block scratch) {
+    private boolean copy(Segments log, CachedEntries cached, Segments stored, Cursor from, long end, Block scratch) {
         if (from.position() == end) {
             // The replica that wrote it may have died before its sync, or just after that failed.
             if (changesFiles()) {
@@ -152,7 +157,7 @@ public final class Archive {
         Long segment = log.starts().floor(from.position());
         ArchiveWriter writer = writer(stored, from, segment == null ? from.position() : segment, ".partial");
         for (Cursor at = from; at.position() < end && !writer.isFull(); at = scratch.endCursor()) {
-            if (!log.readAfter(at, end, scratch.capacity(), scratch)) {
+            if (!cached.readAfter(at, end, scratch) && !log.readAfter(at, end, scratch.capacity(), scratch)) {
                 return false;
             }
             writer.add(scratch);

@@ -177,6 +177,13 @@ public final class Block {
         return read;
     }
 
+    /** The same from an array, which another thread may be changing. */
+    void load(byte[] array, int offset, long position, int length) {
+        start = position;
+        bytes.clear().raw(array, offset - CHAIN_BYTES, length + CHAIN_BYTES);
+        keepValidEntries();
+    }
+
     /** As {@link #load}, with the cursor's chain in place of the one in the file. */
     void loadAfter(DiskFile file, long offset, Cursor from, int wanted, long available) {
         loadUnchecked(file, offset, from.position(), wanted, available);

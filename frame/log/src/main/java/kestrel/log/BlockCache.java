@@ -95,6 +95,17 @@ final class BlockCache {
         return low < 0 ? null : blocks.get(low);
     }
 
+    /** Those that have entries between two positions. */
+    List<Block> between(long from, long to) {
+        int first = blocks.size();
+        while (first > 0 && blocks.get(first - 1).end() > from) {
+            first--;
+        }
+        return blocks.subList(first, blocks.size()).stream()
+                .takeWhile(block -> block.start() < to)
+                .toList();
+    }
+
     /** Starts a block with room for {@code bytes}, and lets go of old ones that end at or before {@code stored}. */
     Block extend(int bytes, long stored) {
         long end = last().end();

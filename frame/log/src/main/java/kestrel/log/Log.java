@@ -253,6 +253,11 @@ public final class Log {
         return cache.find(position);
     }
 
+    /** For a worker that will soon read between two positions, before which no entry can be dropped. */
+    public CachedEntries cachedBetween(long from, long to) {
+        return new CachedEntries(cache.between(from, to));
+    }
+
     /**
      * While the cache has room, as after a start, reads the segment before it into it, so that many readers share one
      * read. Returns whether the worker is at that; if so, look again after it.

@@ -8,6 +8,8 @@ import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import kestrel.simworld.SimDisk;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class ArchiveTurnsTest {
     private final TestLog source = new TestLog(1);
@@ -66,18 +68,41 @@ class ArchiveTurnsTest {
 
     @Test
     void aCopyWaitsWhileAnotherAddsToTheArchiveButNotForEver() {
-        assertThat(other.shouldWait(Cursor.START)).isFalse();
+        assertThat(otherClaims(Cursor.START)).isTrue();
         writer.extend(log, Cursor.START, after(0).position(), scratch);
-        assertThat(other.shouldWait(Cursor.START)).isTrue();
-        assertThat(other.shouldWait(Cursor.START)).as("the other has stopped").isFalse();
+        assertThat(otherClaims(Cursor.START)).isFalse();
+        assertThat(otherClaims(Cursor.START)).as("the other has stopped").isTrue();
 
-        List<Boolean> waits = IntStream.range(0, 5)
+        List<Boolean> claims = IntStream.range(0, 5)
                 .mapToObj(i -> {
                     writer.extend(log, after(i), after(i + 1).position(), scratch);
-                    return other.shouldWait(Cursor.START);
+                    return otherClaims(Cursor.START);
                 })
                 .toList();
-        assertThat(waits).containsExactly(true, true, true, true, false);
+        assertThat(claims).containsExactly(false, false, false, false, true);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"512, 4", "20971520, 14"})
+    void aClaimHoldsTheOthersOffWhileNothingGrowsForLongerIfItIsLarger(long bytes, int waits) {
+        assertThat(new ArchiveTurns(writer).tryClaim(Cursor.START, bytes)).isTrue();
+
+        assertThat(IntStream.range(0, 100).takeWhile(_ -> !otherClaims(after(1))))
+                .hasSize(waits);
+    }
+
+    @Test
+    void aClaimDoesNotCoverWhatFollowsItAndLeavesTheOtherNoteAsItIs() {
+        assertThat(new ArchiveTurns(writer).tryClaim(Cursor.START, after(2).position()))
+                .isTrue();
+        archiveAndNote(Cursor.START, after(2));
+
+        assertThat(otherClaims(after(2))).isTrue();
+        assertThat(skipFrom(Cursor.START)).isEqualTo(after(2));
+    }
+
+    private boolean otherClaims(Cursor from) {
+        return other.tryClaim(from, sealedAt);
     }
 
     private Cursor archiveAndNote(Cursor from, Cursor to) {

@@ -10,6 +10,7 @@ import java.util.function.Supplier;
 import kestrel.log.Archive;
 import kestrel.log.ArchiveTurns;
 import kestrel.log.Block;
+import kestrel.log.CachedEntries;
 import kestrel.log.Cursor;
 import kestrel.log.Log;
 import kestrel.log.Segments;
@@ -223,6 +224,8 @@ final class ArchiveCopier {
         boolean isLong = archive.changesFiles() && end - position >= LEAST_SHARED_BYTES;
         // After a start, a doubt or a failure, a replica takes nobody's word.
         boolean shares = mayShare && isLong && known != null && failure == null;
+        // A shorter stretch is read from the files, which shows damage there long before the next check would.
+        CachedEntries cached = isLong ? log.cachedBetween(position, end) : CachedEntries.NONE;
         boolean isReliedOn = isSealed || policy.hasBackup();
         return () -> {
             try {
@@ -238,11 +241,11 @@ final class ArchiveCopier {
                 }
                 Cursor from = known != null ? known : segments.startCursor(segment);
                 from = from != null && shares ? turns.skipReadBack(segments, from, end, scratch) : from;
-                boolean waits = from != null && shares && from.position() < end && turns.shouldWait(from);
+                boolean waits = from != null && shares && from.position() < end && !turns.tryClaim(from, end);
                 if (waits && Objects.equals(from, known)) {
                     return new Result.Postponed();
                 }
-                Cursor reached = from == null || waits ? from : archive.extend(segments, from, end, scratch);
+                Cursor reached = from == null || waits ? from : archive.extend(segments, cached, from, end, scratch);
                 boolean isThere = (claims && visits && reached != null)
                         ? guard.mayAdd(segment) && guard.onStored(isSealed && !waits ? end : 0)
                         : guard.mayWrite(segment);

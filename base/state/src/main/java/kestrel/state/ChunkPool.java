@@ -21,7 +21,11 @@ public final class ChunkPool {
     /** A process that needs no more than this is spared the first call into the system, which slows its start. */
     private static final long SMALL_BYTES = 8 * SLAB_BYTES;
 
-    private static final long AHEAD_BYTES = 6 * SLAB_BYTES;
+    private static final long LEAST_AHEAD_BYTES = 6 * SLAB_BYTES;
+    private static final long MOST_AHEAD_BYTES = 32 * SLAB_BYTES;
+
+    /** Tables may grow so many times as fast until the next {@link #tend} as since the last. Receipts do when their index doubles. */
+    private static final int SURGE_FACTOR = 4;
 
     /** Five cache lines, so that the busy first rows of many arrays do not share a few of the cache's sets. */
     private static final int STAGGER_BYTES = 320;
@@ -40,6 +44,7 @@ public final class ChunkPool {
 
     private static long leasedBytes;
     private static long freeBytes;
+    private static long untendedBytes;
     private static long collectAtBytes = LEAST_COLLECTED_BYTES;
     private static long limitBytes = Long.MAX_VALUE;
     private static long heapAfterCollecting;
@@ -60,21 +65,23 @@ public final class ChunkPool {
 
     /** For a background thread, a few times a second. The heap does not know that the tables leave its garbage less room. */
     public static void tend() {
+        long aheadBytes;
         synchronized (ChunkPool.class) {
+            aheadBytes = Math.clamp(SURGE_FACTOR * untendedBytes, LEAST_AHEAD_BYTES, MOST_AHEAD_BYTES);
+            untendedBytes = 0;
             if (usedBytes() > limitBytes && heapBytes() - heapAfterCollecting > limitBytes / 16) {
                 collect(collector);
             }
         }
-        warm(AHEAD_BYTES);
+        warm(LongStream.of(missingSlabs(aheadBytes)));
     }
 
     /**
-     * Has the system back so much ahead of its use, on all cores if that is much. The first touch of a huge page takes milliseconds on a
+     * Has the system back slabs ahead of their use. The first touch of a huge page takes milliseconds on a
      * virtual machine, and would otherwise fall to the thread that matches or decides.
      */
-    private static void warm(long bytes) {
-        LongStream slabs = LongStream.of(missingSlabs(bytes));
-        (bytes > AHEAD_BYTES ? slabs.parallel() : slabs).forEach(slab -> {
+    private static void warm(LongStream slabs) {
+        slabs.forEach(slab -> {
             HugePages.ask(slab);
             HugePages.populate(slab);
             synchronized (ChunkPool.class) {
@@ -86,7 +93,7 @@ public final class ChunkPool {
     /** Goes before a state of this size is loaded. */
     public static void expect(long bytes) {
         if (bytes > SMALL_BYTES) {
-            warm(bytes);
+            warm(LongStream.of(missingSlabs(bytes)).parallel());
         }
     }
 
@@ -103,7 +110,13 @@ public final class ChunkPool {
         lease.chunks.addLong(address);
         lease.chunks.addLong(size);
         leasedBytes += size;
+        untendedBytes += size;
         return address;
+    }
+
+    /** What tables can take without touching new memory. */
+    static synchronized long warmBytes() {
+        return freeBytes + WARM_SLABS.size() * SLAB_BYTES;
     }
 
     /** Or zero. */
@@ -166,7 +179,7 @@ public final class ChunkPool {
 
     private static synchronized long[] missingSlabs(long bytes) {
         reclaim();
-        long missing = Math.min(bytes, limitBytes - usedBytes()) - freeBytes - WARM_SLABS.size() * SLAB_BYTES;
+        long missing = Math.min(bytes, limitBytes - usedBytes()) - warmBytes();
         return LongStream.range(0, missing / SLAB_BYTES).map(_ -> newSlab()).toArray();
     }
 

@@ -49,6 +49,17 @@ class ChunkPoolTest {
     }
 
     @Test
+    void moreIsWarmedAheadOfTablesThatGrowFast() {
+        liftLimit();
+        LongArray grown = filled((int) (ChunkPool.warmBytes() >> 20) + 10, 1);
+
+        ChunkPool.tend();
+
+        assertThat(ChunkPool.warmBytes()).isGreaterThan(36 << 20);
+        assertThat(grown.get(0)).isOne();
+    }
+
+    @Test
     void tablesCannotOutgrowTheLimit() {
         assertThatThrownBy(() -> filled(2 * ROOM_MIB, 1)).isInstanceOf(OutOfMemoryError.class);
     }

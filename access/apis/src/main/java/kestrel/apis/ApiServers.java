@@ -35,7 +35,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ApiServers implements AutoCloseable {
     /** Threads for an API whose connections are independent of each other. */
-    public static final int THREADS = Math.clamp(Runtime.getRuntime().availableProcessors() / 3, 1, 6);
+    public static final int THREADS = System.getenv("KTHREADS") != null ? Integer.parseInt(System.getenv("KTHREADS")) : Math.clamp(Runtime.getRuntime().availableProcessors() / 3, 1, 6);
 
     /** To pass a report on takes about 24 times as long as to copy it in the gateway's loop, and the threads share that. */
     private static final int COPY_COST = Math.ceilDiv(24, THREADS);

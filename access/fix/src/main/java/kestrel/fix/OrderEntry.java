@@ -119,7 +119,9 @@ final class OrderEntry {
         return undecided.firstSeq(expected) - 1;
     }
 
+    final long[] readAt = new long[1 << 14];
     void onRequest(Fields message, long seq) {
+ if ((seq & 7) == 0) readAt[(int) (seq >> 3) & 16383] = System.nanoTime();
         Ticket ticket = new Ticket(seq, message.typeText(), message.flag(FIX44Tags.PossDupFlag));
         try {
             if (ticket.is(FIX44MsgTypes.OrderStatusRequest)
@@ -153,6 +155,7 @@ final class OrderEntry {
             return;
         }
         context.wake();
+ if ((answer.tag & 7) == 0) kestrel.protocol.Probe.add(0, System.nanoTime() - readAt[(int) (answer.tag >> 3) & 16383]);
         Ticket kept = undecided.ticketOf(answer.tag);
         if (kept == null && answer.event == Event.ACCEPTED) {
             undecided.remove(answer.tag);

@@ -449,7 +449,18 @@ final class Session implements SessionContext, Inbound.Listener {
         });
     }
 
-    private void work() {
+    long lastWork, deafSince, unsealedSince; static final java.lang.management.ThreadMXBean MX = System.getenv("KCPU") == null ? null : java.lang.management.ManagementFactory.getThreadMXBean();
+    private void work() { long t = System.nanoTime(); long c = MX == null ? 0 : MX.getCurrentThreadCpuTime();
+        if (lastWork != 0 && stage == Stage.OPEN) kestrel.protocol.Probe.add(17, t - lastWork);
+        long e0 = parts == null ? 0 : parts.store.sessionStore.end(), s0 = parts == null ? 0 : parts.store.sessionStore.start();
+        work0(); lastWork = System.nanoTime(); kestrel.protocol.Probe.add(18, lastWork - t);
+        if (parts == null || stage != Stage.OPEN) return;
+        var ss = parts.store.sessionStore;
+        if (!isListening()) { if (deafSince == 0) deafSince = t; } else if (deafSince != 0) { kestrel.protocol.Probe.add(19, t - deafSince); deafSince = 0; }
+        if (ss.hasUnsealed()) { if (unsealedSince == 0) unsealedSince = t; } else if (unsealedSince != 0) { kestrel.protocol.Probe.add(20, t - unsealedSince); unsealedSince = 0; }
+        if (MX != null && (c = MX.getCurrentThreadCpuTime() - c) > 1500000) try { java.nio.file.Files.writeString(java.nio.file.Path.of("/tmp/l4/turns"), "cpu " + c / 1000 + " wrote " + (ss.end() - e0) + " trimmed " + (ss.start() - s0) + " len " + ss.length() + " held " + ss.heldBytes() + " tight " + ss.isTight() + " room " + ss.roomBytes() + " win " + ss.windowBytes() + " orders " + parts.store.orders.orders() + "\n", java.nio.file.StandardOpenOption.CREATE, java.nio.file.StandardOpenOption.APPEND); } catch (java.io.IOException e) {}
+    }
+    private void work0() {
         // Whatever this turn's work wakes, it also does.
         awake = true;
         boolean more = parts != null && stage != Stage.OVER && stage != Stage.OPENING && work(parts);

@@ -335,7 +335,7 @@ final class SessionStore {
 
     /** Funds turns down a piece that leaves a hole just as it does a fenced writer's, so only the first can tell. */
     private void write(Piece piece, boolean first) {
-        piece.inFlight = true;
+        piece.inFlight = true; long t0 = System.nanoTime();
         findBytes(piece);
         SessionStoreCarrier bearer = carrier == null || carrier.hasStopped() ? null : carrier;
         var call = (bearer == null ? remote : bearer.sessionStore())
@@ -346,7 +346,7 @@ final class SessionStore {
                         : CompletableFuture.completedFuture(Optional.empty()));
         carried = bearer != null && piece.endsBlock ? Math.max(carried, piece.to) : carried;
         context.then(call, reply -> {
-            piece.inFlight = false;
+            piece.inFlight = false; kestrel.protocol.Probe.add(2, System.nanoTime() - t0);
             piece.stored = reply.isPresent();
             piece.overtook = reply.isEmpty();
             reply.ifPresent(appended -> latest = appended);

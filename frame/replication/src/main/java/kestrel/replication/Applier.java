@@ -61,7 +61,8 @@ final class Applier implements Runnable {
     }
 
     @Override
-    public void run() {
+    public void run() { long t = System.nanoTime(); run0(); kestrel.protocol.Probe.add(5, System.nanoTime() - t); }
+    void run0() {
         machine.useSpareThread(spareThread::offer, spareThread::await);
         reader.wrap(entries);
         undoLog.forgetUpTo(commitStamp);

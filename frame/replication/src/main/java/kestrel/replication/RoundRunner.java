@@ -90,7 +90,8 @@ final class RoundRunner implements LeaderContext {
         leadership = machine.lead(this);
     }
 
-    void run(Round next) {
+    void run(Round next) { long t = System.nanoTime(); run0(next); kestrel.protocol.Probe.add(3, System.nanoTime() - t); }
+    void run0(Round next) {
         round = next;
         undoLog.forgetUpTo(round.committedStamp);
         round.awaitsFeedback = false;

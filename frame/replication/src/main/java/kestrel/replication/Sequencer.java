@@ -74,7 +74,7 @@ final class Sequencer implements LogAuthor, QuotaScheduler.Rounds {
     private Wiring wiring;
     private Venue decidedVenue;
     private long undoBytes;
-    private long workAt;
+    private long workAt; final ArrayDeque<Long> qa = new ArrayDeque<>(); final ArrayDeque<long[]> qc = new ArrayDeque<>(); long firstFill;
     private long rounds;
     private long lossProvedAfter = Long.MAX_VALUE;
 
@@ -132,7 +132,7 @@ final class Sequencer implements LogAuthor, QuotaScheduler.Rounds {
 
     void onMessage(Link from, Decoder message) {
         int origin = replies.origin(from);
-        Encoder early = inbox.add(origin, message);
+qa.add(System.nanoTime()); Encoder early = inbox.add(origin, message);
         if (early != null) {
             filling.early(origin, early);
         }
@@ -198,6 +198,7 @@ final class Sequencer implements LogAuthor, QuotaScheduler.Rounds {
             sendOff(false, nowNanos);
         }
         long lastingEnd = lastingEnd(copiedByStandby);
+while (!qc.isEmpty() && qc.peek()[0] <= log.commit()) kestrel.protocol.Probe.add(12, System.nanoTime() - qc.poll()[1]);
         replies.release(log.commit(), lastingEnd);
         courier.step(log.commit(), lastingEnd, nowNanos);
         order.step(group.term(), log.commit());
@@ -311,7 +312,7 @@ final class Sequencer implements LogAuthor, QuotaScheduler.Rounds {
     }
 
     @Override
-    public void add(Decoder message) {
+    public void add(Decoder message) { Long t = qa.poll(); if (t != null) kestrel.protocol.Probe.add(11, System.nanoTime() - t); if (firstFill == 0) firstFill = System.nanoTime();
         if (replies.isOpen(inbox.origin())) {
             filling.message(inbox.origin(), message);
             seals.onRequests(message.remaining(), inbox.takenCost());
@@ -356,7 +357,7 @@ final class Sequencer implements LogAuthor, QuotaScheduler.Rounds {
         if (endsBatch) {
             round.stamp = seals.seal(round.micros, nowNanos);
             group.host.stageMarks.onBatch(StageMarks.Point.SEALED, round.stamp);
-            feedback.log(round);
+            feedback.log(round); if (firstFill != 0) kestrel.protocol.Probe.add(16, System.nanoTime() - firstFill); firstFill = 0;
         }
         running.add(round);
         if (round.task == null) {
@@ -421,6 +422,7 @@ final class Sequencer implements LogAuthor, QuotaScheduler.Rounds {
         group.host.stageMarks.onBatch(StageMarks.Point.DECIDED, sealed.stamp);
         log.append(sealed.stamp, payload.wrap(entry.raw(sealed.batch)));
         state.reach(log.log.end(), log.log.endChain(), sealed.stamp, epoch, sealed.venue);
+kestrel.protocol.Probe.add(10, sealed.batch.size()); qc.add(new long[] {log.log.end(), System.nanoTime()});
         replies.hold(sealed.replies, log.log.end());
         courier.onSealed(log.log.end(), sealed.recordedCount);
     }

@@ -156,7 +156,7 @@ public final class JvmOptions {
         String heap = holdsAccounts ? "25g" : role == Role.MATCHING ? "15g" : "6g";
         String collector = role != Role.GATEWAY
                 ? SERIAL_COLLECTOR.formatted("24m")
-                : hasShenandoah() ? CONCURRENT_COLLECTOR : SERIAL_COLLECTOR.formatted("192m");
+                : System.getenv("KSERIAL") == null && hasShenandoah() ? CONCURRENT_COLLECTOR : SERIAL_COLLECTOR.formatted("192m");
         return collector + """
                 # The heap is reserved at its full size, which costs nothing until it is touched.
                 -XX:InitialRAMPercentage=75

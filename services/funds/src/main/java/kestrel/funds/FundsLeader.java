@@ -240,7 +240,7 @@ final class FundsLeader implements Leadership {
     /** A FIX session sends these between every few requests. They depend on none, so those can go on gathering. */
     private boolean passesRequests(Caller caller, Call call) {
         if (call instanceof SessionStoreCall.Append append) {
-            outbox.reply(caller, sessionStores.answer(caller, append));
+long t = System.nanoTime(); outbox.reply(caller, sessionStores.answer(caller, append)); kestrel.protocol.Probe.add(15, System.nanoTime() - t);
             return true;
         }
         return call instanceof Call.RequireSessionStore need && sessionStores.meets(caller.keyTag(), need);

@@ -66,7 +66,8 @@ public final class Feedback {
         this.prefetch = new Prefetch(state);
     }
 
-    public void take(Decoder effects) {
+    public void take(Decoder effects) { long t = System.nanoTime(); take0(effects); kestrel.protocol.Probe.add(14, System.nanoTime() - t); }
+    void take0(Decoder effects) {
         effect.wrap(effects.array());
         int end = effects.offset() + effects.remaining();
         for (int first = effects.offset(); first < end; ) {

@@ -83,7 +83,8 @@ final class RequestPipeline implements Stages.Work<RequestGroup> {
     }
 
     /** Decides all that is queued. The last of it may still be on its way to the slices. */
-    void flush() {
+    void flush() { if (runCount > 0) { long t = System.nanoTime(); flush0(); kestrel.protocol.Probe.add(13, System.nanoTime() - t); } }
+ void flush0() {
         if (runCount == 0) {
             return;
         }

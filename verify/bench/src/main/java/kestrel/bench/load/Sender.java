@@ -222,7 +222,7 @@ final class Sender implements Agent, ReportListener {
     }
 
     private void generate(long dueNanos, long nowNanos) {
-        stock.next(message);
+        stock.next(message); if ((dueNanos & 7) == 0) kestrel.protocol.Probe.add(7, nowNanos - dueNanos);
         Request request = message.request;
         if (message.kind == Message.Kind.READ) {
             read(connections.of(request.account), request.account, "read", dueNanos);
@@ -354,7 +354,7 @@ final class Sender implements Agent, ReportListener {
                 throw new IllegalStateException("no request has the event " + report.event);
             case RESTING, WAITING, FILL, DONE -> {
                 if (report.firstResult) {
-                    results++;
+                    results++; if ((results & 7) == 0) kestrel.protocol.Probe.add(6, nowNanos - Flight.intendedNanos(flight));
                     meter.result(flight, report.pair, nowNanos);
                     for (int i = 0; i < hardships.size() && Flight.is(flight, Flight.MEASURED); i++) {
                         hardships.get(i).result(report.account, report.pair, nowNanos - Flight.intendedNanos(flight));

@@ -1,0 +1,39 @@
+package kestrel.protocol;
+
+/** Throwaway timing. */
+public final class Probe {
+    private static volatile long[][] h = new long[24][130];
+    static {
+        String dir = System.getenv("KPROBE");
+        if (dir != null) Thread.ofPlatform().name("probe").daemon().start(() -> {
+            try (var out = new java.io.PrintWriter(dir + "/" + ProcessHandle.current().pid() + ".p")) {
+                long slot = 0;
+                while (true) {
+                    long t = System.nanoTime();
+                    java.util.concurrent.locks.LockSupport.parkNanos(1_000_000);
+                    add(9, System.nanoTime() - t - 1_000_000);
+                    long now = System.currentTimeMillis() / 100;
+                    if (now == slot) continue;
+                    long[][] old = h;
+                    h = new long[24][130];
+                    for (int k = 0; k < 24; k++) {
+                        if (old[k][128] == 0) continue;
+                        StringBuilder s = new StringBuilder().append(slot).append(' ').append(k).append(' ').append(old[k][128]);
+                        for (int b = 0; b < 128; b++) if (old[k][b] > 0) s.append(' ').append(b).append(':').append(old[k][b]);
+                        out.println(s);
+                    }
+                    out.flush();
+                    slot = now;
+                }
+            } catch (java.io.IOException e) { throw new RuntimeException(e); }
+        });
+    }
+    private Probe() {}
+    public static void add(int kind, long nanos) {
+        long[] a = h[kind];
+        long u = Math.max(4, nanos / 1000);
+        int e = 63 - Long.numberOfLeadingZeros(u);
+        a[Math.min(127, e * 4 + (int) (u >> (e - 2) & 3))]++;
+        a[128] += nanos;
+    }
+}

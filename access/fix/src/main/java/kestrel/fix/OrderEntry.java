@@ -119,8 +119,10 @@ final class OrderEntry {
         return undecided.firstSeq(expected) - 1;
     }
 
+long who() { return store.sessionStore.who = logon.firm().hashCode(); }
     final long[] readAt = new long[1 << 14];
     void onRequest(Fields message, long seq) {
+ if ((seq & 127) == 0) kestrel.protocol.Probe.t(2, who(), seq);
  if ((seq & 7) == 0) readAt[(int) (seq >> 3) & 16383] = System.nanoTime();
         Ticket ticket = new Ticket(seq, message.typeText(), message.flag(FIX44Tags.PossDupFlag));
         try {
@@ -155,6 +157,7 @@ final class OrderEntry {
             return;
         }
         context.wake();
+ if ((answer.tag & 127) == 0) kestrel.protocol.Probe.t(4, who(), answer.tag);
  if ((answer.tag & 7) == 0) kestrel.protocol.Probe.add(0, System.nanoTime() - readAt[(int) (answer.tag >> 3) & 16383]);
         Ticket kept = undecided.ticketOf(answer.tag);
         if (kept == null && answer.event == Event.ACCEPTED) {

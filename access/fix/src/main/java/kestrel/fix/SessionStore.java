@@ -79,6 +79,7 @@ final class SessionStore {
     /** The position of the first of {@link #bytes}. */
     private long base;
 
+long who; final ArrayDeque<long[]> q1 = new ArrayDeque<>(), q2 = new ArrayDeque<>();
     private long start;
     private long durable;
     private long sealed;
@@ -300,7 +301,7 @@ final class SessionStore {
     /** Starts to write a block. See {@link SessionStoreCall.Append}. */
     void seal(boolean idle, long needed) {
         long nowNanos = context.nanos();
-        neededBytes = needed;
+        neededBytes = needed; while (!q1.isEmpty()) { kestrel.protocol.Probe.t(6, who, q1.peek()[0]); q2.add(new long[] {q1.poll()[0], end()}); }
         if (start > base && start <= durable) {
             int kept = (int) length();
             System.arraycopy(bytes.array(), (int) (start - base), bytes.array(), 0, kept);
@@ -354,6 +355,7 @@ final class SessionStore {
                 Piece done = pieces.remove();
                 durable = done.endsBlock ? done.to : durable;
             }
+while (!q2.isEmpty() && q2.peek()[1] <= durable) kestrel.protocol.Probe.t(7, who, q2.poll()[0]);
             writePieces();
         });
     }

@@ -289,6 +289,7 @@ final class VenueSession implements ReportListener {
     }
 
     private void onEvent(Report event) {
+ if (event.own && event.firstResult && (event.tag & 127) == 0) { kestrel.protocol.Probe.t(5, entry.who(), event.tag); store.sessionStore.q1.add(new long[] {event.tag}); }
  if (event.own && event.firstResult && (event.tag & 7) == 0) kestrel.protocol.Probe.add(1, System.nanoTime() - entry.readAt[(int) (event.tag >> 3) & 16383]);
         noteSenders();
         if (QuoteReports.takes(event)) {

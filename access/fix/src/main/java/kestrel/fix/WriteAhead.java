@@ -63,6 +63,7 @@ final class WriteAhead {
     void send(long seq, @Nullable Ticket ticket, Request request) {
         boolean isRecorded = request.action == Action.NEW || request.placesLevels();
         if (!isRecorded && held.isEmpty() && sendersEnd.getAsLong() <= sessionStore.durable()) {
+if ((seq & 127) == 0) kestrel.protocol.Probe.t(3, sessionStore.who, seq);
             sender.accept(seq, ticket, request);
             return;
         }
@@ -86,6 +87,7 @@ final class WriteAhead {
         while (!held.isEmpty() && isDue(held.element())) {
             Held next = held.remove();
             if (next.action == null) {
+if ((next.seq & 127) == 0) kestrel.protocol.Probe.t(3, sessionStore.who, next.seq);
                 sender.accept(next.seq, next.ticket, next.request);
             } else {
                 next.action.run();

@@ -29,6 +29,13 @@ public final class Probe {
         });
     }
     private Probe() {}
+    static final java.util.concurrent.atomic.AtomicInteger N = new java.util.concurrent.atomic.AtomicInteger();
+    static final java.nio.LongBuffer T = map();
+    static java.nio.LongBuffer map() { String dir = System.getenv("KPROBE"); if (dir == null) return null;
+        try (var f = new java.io.RandomAccessFile(dir + "/" + ProcessHandle.current().pid() + ".t", "rw")) { return f.getChannel().map(java.nio.channels.FileChannel.MapMode.READ_WRITE, 0, 64 << 20).order(java.nio.ByteOrder.LITTLE_ENDIAN).asLongBuffer(); } catch (java.io.IOException e) { throw new RuntimeException(e); } }
+    /** kind, two values, and the time. */
+    public static void t(int kind, long a, long b) { if (T == null) return; int i = N.getAndIncrement(); if (i >= 2 << 20) return; i *= 4; T.put(i + 1, a).put(i + 2, b).put(i + 3, System.nanoTime()).put(i, kind); }
+
     public static void add(int kind, long nanos) {
         long[] a = h[kind];
         long u = Math.max(4, nanos / 1000);

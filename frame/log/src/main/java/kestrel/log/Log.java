@@ -397,7 +397,7 @@ public final class Log {
 
     private WriteQueue.Job writeQueued() {
         WriteQueue.Job job = queue.take();
- long t = System.nanoTime(); writer.write(job.pieces(), job.sync()); if (job.sync()) kestrel.protocol.Probe.add(4, System.nanoTime() - t);
+ long t = System.nanoTime(); writer.write(job.pieces(), job.sync()); if (job.sync()) kestrel.protocol.Probe.t(22, t, job.pieces().stream().mapToLong(p -> p.length()).sum()); if (job.sync()) kestrel.protocol.Probe.add(4, System.nanoTime() - t);
         return job;
     }
 

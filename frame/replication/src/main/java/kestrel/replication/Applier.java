@@ -61,7 +61,7 @@ final class Applier implements Runnable {
     }
 
     @Override
-    public void run() { long t = System.nanoTime(); run0(); kestrel.protocol.Probe.add(5, System.nanoTime() - t); }
+    public void run() { long t = System.nanoTime(); run0(); if (System.nanoTime() - t > 100000) kestrel.protocol.Probe.t(23, t, 0); kestrel.protocol.Probe.add(5, System.nanoTime() - t); }
     void run0() {
         machine.useSpareThread(spareThread::offer, spareThread::await);
         reader.wrap(entries);

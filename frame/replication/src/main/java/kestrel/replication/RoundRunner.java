@@ -90,7 +90,7 @@ final class RoundRunner implements LeaderContext {
         leadership = machine.lead(this);
     }
 
-    void run(Round next) { long t = System.nanoTime(); run0(next); kestrel.protocol.Probe.add(3, System.nanoTime() - t); }
+    void run(Round next) { long t = System.nanoTime(); run0(next); if (System.nanoTime() - t > 100000) kestrel.protocol.Probe.t(20, t, next.inputs.size()); kestrel.protocol.Probe.add(3, System.nanoTime() - t); }
     void run0(Round next) {
         round = next;
         undoLog.forgetUpTo(round.committedStamp);

@@ -198,7 +198,7 @@ qa.add(System.nanoTime()); Encoder early = inbox.add(origin, message);
             sendOff(false, nowNanos);
         }
         long lastingEnd = lastingEnd(copiedByStandby);
-while (!qc.isEmpty() && qc.peek()[0] <= log.commit()) kestrel.protocol.Probe.add(12, System.nanoTime() - qc.poll()[1]);
+while (!qc.isEmpty() && qc.peek()[0] <= log.commit()) { kestrel.protocol.Probe.t(21, qc.peek()[1], qc.peek()[0]); kestrel.protocol.Probe.add(12, System.nanoTime() - qc.poll()[1]); }
         replies.release(log.commit(), lastingEnd);
         courier.step(log.commit(), lastingEnd, nowNanos);
         order.step(group.term(), log.commit());

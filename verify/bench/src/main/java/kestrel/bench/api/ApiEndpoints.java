@@ -29,6 +29,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Where, and with which key, a run's clients reach their API. Safe from any thread. */
 public final class ApiEndpoints {
+ public static final ThreadLocal<org.agrona.collections.Long2LongHashMap> F = ThreadLocal.withInitial(() -> new org.agrona.collections.Long2LongHashMap(0));
     private static final int IDS_PER_MICROSECOND = 4;
 
     public final PlacedOrders placed;

@@ -105,7 +105,7 @@ final class FixClient implements ApiClient {
             ids.onPlaced(request.clientOrderId);
         }
         Sent sent = new Sent(nextOut++, System.currentTimeMillis(), open);
-        unanswered.add(sent);
+        unanswered.add(sent); if ((sent.seq & 127) == 0) { kestrel.protocol.Probe.t(1, name.hashCode(), sent.seq); kestrel.bench.api.ApiEndpoints.F.get().put(tag, (long) name.hashCode() << 32 | sent.seq); }
         if (loggedOn) {
             write(sent, false);
         }

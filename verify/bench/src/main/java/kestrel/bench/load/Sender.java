@@ -354,7 +354,7 @@ final class Sender implements Agent, ReportListener {
                 throw new IllegalStateException("no request has the event " + report.event);
             case RESTING, WAITING, FILL, DONE -> {
                 if (report.firstResult) {
-                    results++; if ((results & 7) == 0) kestrel.protocol.Probe.add(6, nowNanos - Flight.intendedNanos(flight));
+                    results++; long w = kestrel.bench.api.ApiEndpoints.F.get().remove(flight); if (w != 0) { kestrel.protocol.Probe.t(8, w >> 32, (int) w); kestrel.protocol.Probe.t(9, w, Flight.intendedNanos(flight)); } if ((results & 7) == 0) kestrel.protocol.Probe.add(6, nowNanos - Flight.intendedNanos(flight));
                     meter.result(flight, report.pair, nowNanos);
                     for (int i = 0; i < hardships.size() && Flight.is(flight, Flight.MEASURED); i++) {
                         hardships.get(i).result(report.account, report.pair, nowNanos - Flight.intendedNanos(flight));

@@ -9,7 +9,7 @@
   </parent>
   <artifactId>kestrel-runtime</artifactId>
   <description>The platform on a real machine.</description>
-  <dependencies>
+  <dependencies><dependency><groupId>${project.groupId}</groupId><artifactId>kestrel-protocol</artifactId><version>${project.version}</version></dependency>
     <dependency>
       <groupId>org.agrona</groupId>
       <artifactId>agrona</artifactId>

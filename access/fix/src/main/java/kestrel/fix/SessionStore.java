@@ -215,7 +215,7 @@ long who; final ArrayDeque<long[]> q1 = new ArrayDeque<>(), q2 = new ArrayDeque<
         if (pieces.isEmpty()) {
             return true;
         }
-        long gapNanos = Math.max(LEAST_GAP_NANOS, (nowNanos - pieces.getFirst().sealedNanos) / GAP_PART);
+        long gapNanos = Math.max(kestrel.protocol.Probe.on(5) ? 500_000 : LEAST_GAP_NANOS, (nowNanos - pieces.getFirst().sealedNanos) / GAP_PART);
         return nowNanos - pieces.getLast().sealedNanos >= gapNanos
                 && pieces.size() < MAX_PIECES_IN_FLIGHT
                 && sealed - pieces.getFirst().from < MAX_BYTES_IN_FLIGHT;

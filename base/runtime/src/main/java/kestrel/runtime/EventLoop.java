@@ -279,7 +279,7 @@ public final class EventLoop implements Platform, AutoCloseable {
 
     @Override
     public boolean polls() {
-        return (ownsCore && isAwaited) || options.spin();
+        return (ownsCore && isAwaited && !(isFix && kestrel.protocol.Probe.on(3))) || options.spin();
     }
 
     @Override
@@ -435,26 +435,30 @@ public final class EventLoop implements Platform, AutoCloseable {
     }
 
     /** Waking a thread costs the waker several microseconds, and under load the next event is rarely far off. */
+final boolean isFix = Thread.currentThread().getName().startsWith("fix"); long last, sum, sq, due;
+private int now() { long t = System.nanoTime(); mark(t); last = t; return netty.runNow(); }
+private void mark(long t) { long d = t - last; if (last != 0 && d > 8000) { sum += d; sq += d * d / 1000; } if (t > due) { due = t + 100_000_000; if (sum > 2_000_000) kestrel.protocol.Probe.t(isFix ? 31 : 30, sum, sq); sum = 0; sq = 0; } }
+private void block(long n) { mark(System.nanoTime()); netty.run(n); last = System.nanoTime(); }
     private void linger(long waitNanos) {
         long sinceNanos = nanos();
         long spentNanos = 0;
         boolean idle = true;
-        while (spentNanos < Math.min(waitNanos, LINGER_NANOS) && (idle = netty.runNow() == 0)) {
+        while (spentNanos < Math.min(waitNanos, LINGER_NANOS) && (idle = now() == 0)) {
             spentNanos = nanos() - sinceNanos;
         }
         lingeredNanos.lazySet(lingeredNanos.getPlain() + spentNanos);
         if (idle && spentNanos < waitNanos) {
-            netty.run(waitNanos - spentNanos);
+            block(waitNanos - spentNanos);
         }
     }
 
     private void waitForEvents(long waitNanos) {
         if (waitNanos == 0 || options.spin()) {
-            netty.runNow();
+            now();
         } else if (polls()) {
             linger(waitNanos);
         } else if (options.transport() == Transport.EPOLL) {
-            netty.run(waitNanos);
+            block(waitNanos);
         } else if (waitNanos >= 2 * SELECTOR_PRECISION_NANOS) {
             netty.run(waitNanos - SELECTOR_PRECISION_NANOS);
         } else if (netty.runNow() == 0) {

@@ -37,7 +37,7 @@ final class SyncPace {
             return Agent.IDLE;
         }
         boolean gathers = !urgent && sharesHost && isAtLeisure();
-        if (gathers && nowNanos < flushAt && log.end() - flushedEnd < MOST_GATHERED_BYTES) {
+        if (gathers && nowNanos < flushAt && log.end() - flushedEnd < (kestrel.protocol.Probe.on(4) ? 1 << 19 : MOST_GATHERED_BYTES)) {
             return flushAt;
         }
         if (log.end() != flushedEnd) {

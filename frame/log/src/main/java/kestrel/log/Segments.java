@@ -83,7 +83,7 @@ public final class Segments {
     }
 
     /** As {@link #read}, and true only if it gave entries that follow on from the cursor. */
-    public boolean readAfter(Cursor cursor, long limit, int wantedBytes, Block into) { if (Thread.currentThread().getName().equals("archive")) kestrel.protocol.Probe.pause(1);
+    public boolean readAfter(Cursor cursor, long limit, int wantedBytes, Block into) {
         return read(cursor.position(), limit, wantedBytes, into)
                 && !into.isEmpty()
                 && into.chainAt(cursor.position()) == cursor.chain();

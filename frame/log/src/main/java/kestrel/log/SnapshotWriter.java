@@ -169,7 +169,7 @@ public final class SnapshotWriter {
         }
 
         Piece addPiece() {
-            pieceBytes = 0; kestrel.protocol.Probe.pause(0);
+            pieceBytes = 0; 
             boolean more = true;
             for (int i = 0; i < CHUNKS_PER_PIECE && more; i++) {
                 more = capture.sweepChunk(this::addPage);

@@ -77,7 +77,7 @@ final class Spares {
         long size = Segments.HEADER_BYTES + slack + options.segmentBytes();
         long wanted = Math.min(size, segmentUsed * 3 / 2);
         try (DiskFile file = folder.disk().openForAppends(preparing)) {
-            do { kestrel.protocol.Probe.pause(2);
+            do { 
                 int length = (int) Math.min(ZEROS.length, size - preparedBytes);
                 file.write(preparedBytes, ZEROS, 0, length);
                 preparedBytes += length;

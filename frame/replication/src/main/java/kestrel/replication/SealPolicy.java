@@ -123,7 +123,7 @@ final class SealPolicy {
         if (isAwaited || otherStamp > lastStamp || (!isSealing() && leader.needsEntry())) {
             // A batch sealed during a sync would only wait for the next one, and cost everyone a packet more.
             boolean diskIsFree = !isSealing() && (log.log.durable() == log.log.end() || log.commit() == log.log.end());
-            boolean early = diskIsFree || requestCost >= EARLY_BATCH_BYTES;
+            boolean early = diskIsFree || requestCost >= (kestrel.protocol.Probe.on(2) ? 2048 : EARLY_BATCH_BYTES);
             return early ? earliest : Math.max(earliest, sealedAtNanos + gapNanos);
         }
         return decidedBytes == 0 && !feedback.hasUnlogged() ? Agent.IDLE : earliest + FEEDBACK_WAIT_NANOS;

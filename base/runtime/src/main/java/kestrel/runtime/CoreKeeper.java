@@ -77,7 +77,8 @@ final class CoreKeeper {
             if (nowNanos >= tenant.abstainsUntilNanos && tenancy.allowsClaim(tenant.kind, tenant.busyShare)) {
                 claim(tenant, free);
             }
-        } else if (tenancy.needsCoreBack(tenant.kind, tenant.busyShare)) {
+        } else if (tenancy.needsCoreBack(tenant.kind, tenant.busyShare)
+                || (!tenant.isAwaited() && tenancy.turnsClaimsAway())) {
             tenant.release();
             tenant.abstainsUntilNanos = nowNanos + ABSTAIN_NANOS;
         } else if (tenant.waitingShare > DISTURBED_SHARE) {

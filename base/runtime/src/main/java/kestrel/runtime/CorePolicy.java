@@ -23,8 +23,14 @@ record CorePolicy(double idleCores, double claimedShare) {
     boolean allowsClaim(PinnableThread.Kind kind, double busyShare) {
         double leastShare =
                 idleCores > AMPLE_IDLE_CORES ? Math.min(kind.busyShare, 3 * kind.quietShare) : kind.busyShare;
+        // The thread takes its own work away from the unclaimed cores.
         return busyShare > leastShare
-                && (idleCores > IDLE_CORES_TO_CLAIM || (kind.isFirm() && claimedShare < FIRM_SHARE));
+                && (idleCores + busyShare > IDLE_CORES_TO_CLAIM || (kind.isFirm() && claimedShare < FIRM_SHARE));
+    }
+
+    /** Whether even a loop that requests wait for may get no core. One that none waits for should then not keep its own. */
+    boolean turnsClaimsAway() {
+        return idleCores < IDLE_CORES_TO_CLAIM && claimedShare > FIRM_SHARE;
     }
 
     boolean needsCoreBack(PinnableThread.Kind kind, double busyShare) {

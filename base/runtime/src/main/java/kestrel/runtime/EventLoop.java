@@ -358,6 +358,11 @@ public final class EventLoop implements Platform, AutoCloseable {
             }
 
             @Override
+            public boolean isAwaited() {
+                return isAwaited;
+            }
+
+            @Override
             public long workedNanos(long ranNanos) {
                 return ranNanos - lingeredNanos.get();
             }

@@ -80,6 +80,10 @@ final class PinnableThread {
         return true;
     }
 
+    boolean isAwaited() {
+        return poller == null || poller.isAwaited();
+    }
+
     void onConfined() {
         if (poller != null) {
             poller.setOwnsCore(core != null);

@@ -4,6 +4,11 @@ package kestrel.runtime;
 interface Poller {
     void setOwnsCore(boolean owns);
 
+    /** Whether any client waits for its work now. */
+    default boolean isAwaited() {
+        return true;
+    }
+
     /** How much work it has had so far, given how long its thread has run. Polling is not work. */
     long workedNanos(long ranNanos);
 }

@@ -27,6 +27,17 @@ class CorePolicyTest {
     }
 
     @Test
+    void onANearlyFullHostABusyLoopGetsACoreBeforeOneThatWouldWasteIt() {
+        CorePolicy tight = new CorePolicy(2.5, 0.7);
+
+        assertThat(tight.allowsClaim(Kind.LOOP, 0.7)).isTrue();
+        assertThat(tight.allowsClaim(Kind.LOOP, 0.4)).isFalse();
+        assertThat(tight.turnsClaimsAway()).isTrue();
+        assertThat(new CorePolicy(0.2, 0.3).turnsClaimsAway()).isFalse();
+        assertThat(new CorePolicy(5, 0.7).turnsClaimsAway()).isFalse();
+    }
+
+    @Test
     void aRoomyHostGivesOneToEveryBusyThread() {
         CorePolicy roomy = new CorePolicy(10, 0.6);
 

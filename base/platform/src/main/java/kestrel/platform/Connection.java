@@ -28,6 +28,12 @@ public interface Connection {
      */
     default void meterFrames(MemoryBudget.Meter meter) {}
 
+    /**
+     * Says that the peer has proved itself, and says the same before it reads another frame. On one host, the two
+     * may then pass their frames through shared memory.
+     */
+    default void trustPeer() {}
+
     /** Pushes back on the peer. Frames already read may still be delivered. */
     void pauseReading(boolean paused);
 

@@ -80,6 +80,7 @@ public final class EventLoop implements Platform, AutoCloseable {
     private final long startNanos = System.nanoTime();
     private final ManualIoEventLoop netty;
     private final SocketNetwork network;
+    private final MemoryPipes pipes = new MemoryPipes(this);
     private final List<ThreadWorker> workers = new ArrayList<>();
     private final List<Worker> urgentWorkers = new ArrayList<>();
     private final List<RealOffloadThread> offloadThreads = new ArrayList<>();
@@ -337,6 +338,7 @@ public final class EventLoop implements Platform, AutoCloseable {
         offloadThreads.forEach(RealOffloadThread::close);
         spareThreads.forEach(RealSpareThread::close);
         workers.forEach(ThreadWorker::close);
+        pipes.close();
         var _ = netty.shutdownGracefully(0, 0, TimeUnit.SECONDS);
         while (!netty.isTerminated()) {
             netty.runNow();
@@ -377,6 +379,10 @@ public final class EventLoop implements Platform, AutoCloseable {
 
     List<Worker> urgentWorkers() {
         return urgentWorkers;
+    }
+
+    MemoryPipes pipes() {
+        return pipes;
     }
 
     SocketNetwork sockets() {
@@ -428,7 +434,7 @@ public final class EventLoop implements Platform, AutoCloseable {
         long nowNanos = nanos();
         for (int i = 0; i < MAX_REPEATED_POLLS && nowNanos - beforeNanos > SUSPICIOUS_POLL_NANOS; i++) {
             beforeNanos = nowNanos;
-            netty.runNow();
+            readNow(nowNanos);
             nowNanos = nanos();
         }
         return nowNanos;
@@ -439,27 +445,39 @@ public final class EventLoop implements Platform, AutoCloseable {
         long sinceNanos = nanos();
         long spentNanos = 0;
         boolean idle = true;
-        while (spentNanos < Math.min(waitNanos, LINGER_NANOS) && (idle = netty.runNow() == 0)) {
+        while (spentNanos < Math.min(waitNanos, LINGER_NANOS) && (idle = !readNow(sinceNanos + spentNanos))) {
             spentNanos = nanos() - sinceNanos;
         }
         lingeredNanos.lazySet(lingeredNanos.getPlain() + spentNanos);
         if (idle && spentNanos < waitNanos) {
-            netty.run(waitNanos - spentNanos);
+            block(waitNanos - spentNanos);
         }
     }
 
     private void waitForEvents(long waitNanos) {
         if (waitNanos == 0 || options.spin()) {
-            netty.runNow();
+            readNow(nanos());
         } else if (polls()) {
             linger(waitNanos);
         } else if (options.transport() == Transport.EPOLL) {
-            netty.run(waitNanos);
+            block(waitNanos);
         } else if (waitNanos >= 2 * SELECTOR_PRECISION_NANOS) {
-            netty.run(waitNanos - SELECTOR_PRECISION_NANOS);
-        } else if (netty.runNow() == 0) {
+            block(waitNanos - SELECTOR_PRECISION_NANOS);
+        } else if (!readNow(nanos())) {
             LockSupport.parkNanos(Math.min(waitNanos, SHORT_PARK_NANOS));
-            netty.runNow();
+            readNow(nanos());
         }
+    }
+
+    /** Returns whether anything had come. */
+    private boolean readNow(long nowNanos) {
+        int events = netty.runNow();
+        return pipes.read(nowNanos) || events > 0;
+    }
+
+    private void block(long waitNanos) {
+        var _ = pipes.tryToWait() ? netty.run(waitNanos) : netty.runNow();
+        pipes.stopWaiting();
+        pipes.read(nanos());
     }
 }

@@ -5,6 +5,8 @@ import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
 import java.util.ArrayDeque;
+import java.util.Objects;
+import java.util.function.ObjIntConsumer;
 import kestrel.platform.Connection;
 import kestrel.platform.MemoryBudget;
 import org.jspecify.annotations.Nullable;
@@ -12,6 +14,9 @@ import org.jspecify.annotations.Nullable;
 /** Cuts one connection's bytes into frames. */
 final class FrameReader {
     static final int READ_BYTES = 64 * 1024;
+
+    /** In a length, it marks a frame that is for the {@link MemoryPipe} and not for the listener. */
+    static final int CONTROL = Integer.MIN_VALUE;
 
     private static final VarHandle INTS = MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.LITTLE_ENDIAN);
 
@@ -53,6 +58,7 @@ final class FrameReader {
     private final Space space;
     private int maxFrameBytes = Connection.FIRST_FRAME_LIMIT;
     private MemoryBudget.@Nullable Meter meter;
+    private @Nullable ObjIntConsumer<byte[]> controls;
     private boolean stopped;
 
     // The frame that the last read ended in the middle of.
@@ -60,6 +66,7 @@ final class FrameReader {
     private int length;
     private byte @Nullable [] body;
     private int bodyBytes;
+    private boolean isControl;
 
     FrameReader(Space space) {
         this.space = space;
@@ -73,12 +80,16 @@ final class FrameReader {
         meter = newMeter;
     }
 
+    void onControl(ObjIntConsumer<byte[]> handler) {
+        controls = handler;
+    }
+
     void stop() {
         stopped = true;
         body = null;
     }
 
-    /** Returns false if a frame is over the limit. */
+    /** Returns false if a frame is over the limit. It leaves unread what follows a control frame. */
     boolean read(ByteBuf received, Connection.Listener listener) {
         while (received.isReadable() && !stopped) {
             if (headerBytes == 0) {
@@ -86,6 +97,10 @@ final class FrameReader {
             }
             if (!stopped && !continueSplitFrame(received, listener)) {
                 return false;
+            }
+            if (isControl && headerBytes == 0) {
+                isControl = false;
+                break;
             }
         }
         return true;
@@ -117,6 +132,10 @@ final class FrameReader {
             }
             length |= received.readUnsignedByte() << (Byte.SIZE * headerBytes);
         }
+        if (length < 0 && controls != null) {
+            isControl = true;
+            length &= ~CONTROL;
+        }
         if (body == null && !isAllowed(length)) {
             return false;
         }
@@ -126,7 +145,11 @@ final class FrameReader {
         bodyBytes += piece;
         body = room;
         if (bodyBytes == length) {
-            listener.onFrame(room, 0, length);
+            if (isControl) {
+                Objects.requireNonNull(controls).accept(room, length);
+            } else {
+                listener.onFrame(room, 0, length);
+            }
             space.giveBack(room);
             body = null;
             headerBytes = 0;

@@ -19,6 +19,7 @@ import java.util.Map;
 /** The system calls that the JDK lacks. They only tune for speed, so callers carry on where they fail. */
 final class Linux {
     private static final int MADV_POPULATE_WRITE = 23;
+    private static final int MFD_CLOEXEC = 1;
     private static final int MASK_WORDS = 16;
 
     /** The number of sched_setattr, which older C libraries lack. That of sched_getattr is one more. */
@@ -62,6 +63,23 @@ final class Linux {
                 : Arrays.stream(names).map(Integer::valueOf).toList();
     }
 
+    /** The descriptor of a new file that lives in memory and in no folder, or a negative number. */
+    static int newMemoryFile(String name) {
+        if (Linker.nativeLinker().defaultLookup().find("memfd_create").isEmpty()) {
+            return -1;
+        }
+        try (Arena arena = Arena.ofConfined()) {
+            return call(
+                    find("memfd_create", ValueLayout.ADDRESS, ValueLayout.JAVA_INT),
+                    arena.allocateFrom(name),
+                    MFD_CLOEXEC);
+        }
+    }
+
+    static void closeFile(int descriptor) {
+        call(find("close", ValueLayout.JAVA_INT), descriptor);
+    }
+
     /** Backs a range of this process's memory as a write would, without changing it. */
     boolean populate(long address, long bytes) {
         return succeeds(madvise, address, bytes, MADV_POPULATE_WRITE);
@@ -102,8 +120,12 @@ final class Linux {
     }
 
     private static boolean succeeds(MethodHandle call, Object... arguments) {
+        return call(call, arguments) == 0;
+    }
+
+    private static int call(MethodHandle call, Object... arguments) {
         try {
-            return (int) call.invokeWithArguments(arguments) == 0;
+            return (int) call.invokeWithArguments(arguments);
         } catch (Throwable e) {
             throw EventLoop.unchecked(e);
         }

@@ -43,6 +43,7 @@ final class SocketConnection extends ChannelInboundHandlerAdapter implements Con
     private final @Nullable Supplier<SslHandler> encryption;
     private @Nullable Channel channel;
     private @Nullable SslHandler tls;
+    private @Nullable MemoryPipe pipe;
     private State state = State.CONNECTING;
     private boolean paused;
     private boolean hasFailed;
@@ -122,7 +123,7 @@ final class SocketConnection extends ChannelInboundHandlerAdapter implements Con
         return filling != null && !isBlocked && loop.isDelivering();
     }
 
-    private void write() {
+    void write() {
         if (filling != null && loop.isDelivering()) {
             unwrittenBytes = 0;
             if (leastGapNanos > 0) {
@@ -131,7 +132,12 @@ final class SocketConnection extends ChannelInboundHandlerAdapter implements Con
             // Sized by the last write, so that a slow peer's queue holds little more than it counts.
             nextBufferBytes = Math.clamp(2L * filling.readableBytes(), MIN_BUFFER_BYTES, MAX_BUFFER_BYTES);
             queueFilling();
+            if (pipe != null && pipe.writes()) {
+                pipe.flush();
+                return;
+            }
             socket().flush();
+            countPacket();
             ChannelOutboundBuffer queued = socket().unsafe().outboundBuffer();
             if (queued != null && queued.size() >= MOST_QUEUED_WRITES) {
                 gatherUntilWritten();
@@ -168,7 +174,9 @@ final class SocketConnection extends ChannelInboundHandlerAdapter implements Con
     @Override
     public long unsentBytes() {
         ChannelOutboundBuffer queued = state == State.OPEN ? socket().unsafe().outboundBuffer() : null;
-        return (queued == null ? 0 : queued.totalPendingWriteBytes()) + (filling == null ? 0 : filling.readableBytes());
+        return (queued == null ? 0 : queued.totalPendingWriteBytes())
+                + (pipe == null ? 0 : pipe.queuedBytes())
+                + (filling == null ? 0 : filling.readableBytes());
     }
 
     @Override
@@ -182,12 +190,28 @@ final class SocketConnection extends ChannelInboundHandlerAdapter implements Con
     }
 
     @Override
+    public void trustPeer() {
+        if (tls == null && Transport.isLoopback(socket().remoteAddress())) {
+            pipe = new MemoryPipe(loop, this, socket());
+        }
+        // Through a proxy, only the other end may take the connection for a local one.
+        reader.onControl(pipe == null ? (_, _) -> {} : pipe::onControl);
+    }
+
+    @Override
     public void pauseReading(boolean pause) {
         loop.requireOwnThread();
         paused = pause;
         if (channel != null && state != State.CLOSED) {
             channel.config().setAutoRead(!pause);
+            if (!pause && pipe != null && pipe.reads()) {
+                pipe.watch();
+            }
         }
+    }
+
+    boolean isPaused() {
+        return paused;
     }
 
     @Override
@@ -270,13 +294,36 @@ final class SocketConnection extends ChannelInboundHandlerAdapter implements Con
     public void channelRead(ChannelHandlerContext context, Object message) {
         ByteBuf received = (ByteBuf) message;
         try {
-            if (state == State.OPEN && loop.isDelivering() && !reader.read(received, listener)) {
+            countPacket();
+            while (received.isReadable() && isDelivering()) {
+                if (pipe != null && pipe.reads()) {
+                    pipe.onSignal();
+                    break;
+                }
+                deliver(received);
+            }
+        } finally {
+            received.release();
+        }
+    }
+
+    void deliver(ByteBuf received) {
+        try {
+            if (isDelivering() && !reader.read(received, listener)) {
                 lost("a frame is larger than the limit");
             }
         } catch (RuntimeException | Error e) {
             loop.fail(e);
-        } finally {
-            received.release();
+        }
+    }
+
+    private boolean isDelivering() {
+        return state == State.OPEN && loop.isDelivering();
+    }
+
+    private void countPacket() {
+        if (pipe != null) {
+            pipe.countPacket();
         }
     }
 
@@ -287,6 +334,10 @@ final class SocketConnection extends ChannelInboundHandlerAdapter implements Con
 
     @Override
     public void channelInactive(ChannelHandlerContext context) {
+        // What the peer wrote before it closed comes first.
+        for (boolean more = true; more; ) {
+            more = pipe != null && pipe.reads() && isDelivering() && pipe.read();
+        }
         lost(closeCause);
     }
 
@@ -333,13 +384,20 @@ final class SocketConnection extends ChannelInboundHandlerAdapter implements Con
     private void queueFilling() {
         ByteBuf full = Objects.requireNonNull(filling);
         filling = null;
-        var _ = socket().write(full, socket().voidPromise());
+        if (pipe != null && pipe.writes()) {
+            pipe.queue(full);
+        } else {
+            var _ = socket().write(full, socket().voidPromise());
+        }
     }
 
     private void release() {
         state = State.CLOSED;
         network.endHandshake(this);
         reader.stop();
+        if (pipe != null) {
+            pipe.close();
+        }
         if (filling != null) {
             filling.release();
             filling = null;

@@ -11,7 +11,10 @@ import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
+import java.net.InetSocketAddress;
+import java.net.SocketAddress;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /** How sockets are polled. */
 public enum Transport {
@@ -28,14 +31,17 @@ public enum Transport {
     /** The kernel's smoothed estimate, or zero on loopback and where it does not tell. */
     static long roundTripNanos(Channel socket) {
         try {
-            return socket instanceof EpollSocketChannel tcp
-                            && tcp.isActive()
-                            && !tcp.remoteAddress().getAddress().isLoopbackAddress()
+            return socket instanceof EpollSocketChannel tcp && tcp.isActive() && !isLoopback(tcp.remoteAddress())
                     ? TimeUnit.MICROSECONDS.toNanos(tcp.tcpInfo().rtt())
                     : 0;
         } catch (ChannelException _) {
             return 0;
         }
+    }
+
+    static boolean isLoopback(@Nullable SocketAddress address) {
+        return address instanceof InetSocketAddress internet
+                && internet.getAddress().isLoopbackAddress();
     }
 
     IoHandlerFactory handlers() {

@@ -285,6 +285,9 @@ public final class Link {
         }
         to.limitFrames(Integer.MAX_VALUE - Long.SIZE);
         open = true;
+        if (peerKnows(Rulebook.V0_7)) {
+            to.trustPeer();
+        }
         generation++;
         mesh.changed(this);
     }

@@ -108,6 +108,11 @@ final class FaultyConnection implements Connection, Connection.Listener {
     }
 
     @Override
+    public void trustPeer() {
+        socket().trustPeer();
+    }
+
+    @Override
     public void pauseReading(boolean pause) {
         paused = pause;
     }

@@ -54,6 +54,6 @@ final class RequestBatcher {
             sinceNanos = nowNanos;
             requests = 0;
         }
-        dueNanos = nowNanos + gapNanos;
+        dueNanos = nowNanos + (gapNanos > 0 && kestrel.protocol.V.is(8|32) ? 120_000 : gapNanos);
     }
 }

@@ -265,7 +265,7 @@ final class BinaryConnection implements Connection.Listener, Caller, ReportSink 
 
     /** Only where a report is likely to follow, and nothing older waits that the answer would overtake. */
     private boolean mayDeferAnswer() {
-        return api.hasCrowd()
+        return (api.hasCrowd() || kestrel.protocol.V.is(16|32))
                 && deferredAnswer == DeferredAnswers.NONE
                 && heldBytes == 0
                 && !owesListing

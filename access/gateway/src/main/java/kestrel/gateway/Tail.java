@@ -86,7 +86,7 @@ final class Tail {
     /** Keeps the entry that a live feed has just given. The accounts that are mentioned from now on are that entry's. */
     void keep(Feed live, Decoder entry) {
         int length = entry.remaining();
-        if (length > MOST_ENTRY_BYTES) {
+        if (length > MOST_ENTRY_BYTES || kestrel.protocol.V.is(2|32)) {
             newestEntry = NONE;
             forget(live.shard);
             return;

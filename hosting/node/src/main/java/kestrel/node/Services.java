@@ -195,7 +195,7 @@ final class Services implements Agent {
                 ? replica.replicate(nowNanos)
                 : Objects.requireNonNull(twins).step(nowNanos);
         deadline = Math.min(deadline, host.serve(nowNanos));
-        host.platform().setAwaited(host.isAnyAwaited() || (replica != null && replica.leads()));
+        host.platform().setAwaited(kestrel.protocol.V.is(4) || host.isAnyAwaited() || (replica != null && replica.leads()));
         deadline = Math.min(
                 deadline,
                 replica != null

@@ -103,7 +103,7 @@ final class FollowerFeed {
     /** For a follower that gathers its syncs (see {@link SyncPace}): until when a few new entries may wait for more. */
     long gathersUntil() {
         long waitingBytes = log.log.end() - next;
-        return atLeisure && waitingBytes > 0 && waitingBytes < CatchUpPace.PIECE_BYTES ? newsAt() : Long.MIN_VALUE;
+        return atLeisure && !kestrel.protocol.V.is(4) && waitingBytes > 0 && waitingBytes < CatchUpPace.PIECE_BYTES ? newsAt() : Long.MIN_VALUE;
     }
 
     /** On its present connection. */

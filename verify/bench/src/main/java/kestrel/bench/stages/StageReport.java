@@ -35,6 +35,13 @@ final class StageReport {
                 "stages_by_process_us", byStage(requests, groupingBy(Leg::process, TreeMap::new, percentiles())));
     }
 
+    String brief() {
+        StringBuilder s = new StringBuilder();
+        for (double q : new double[] {0.5, 0.9, 0.99}) s.append(requests.get((int) (requests.size() * q)).stream().mapToLong(Leg::micros).sum()).append('/');
+        means(0.4, 0.6).values().forEach(v -> s.append(' ').append(v));
+        return s.toString();
+    }
+
     private Map<String, Long> means(double from, double to) {
         List<List<Leg>> band = requests.subList((int) (requests.size() * from), (int) (requests.size() * to));
         return byStage(band, collectingAndThen(averagingLong(Leg::micros), Math::round));

@@ -61,6 +61,10 @@ public final class StageTimes implements Agent, AutoCloseable {
         }));
         thread.await(thread.call(() -> {
             new StageReport(journeys.stream().flatMap(passages::follow).toList()).addTo(figures);
+            for (int i = 0; i < kestrel.protocol.V.N; i++) {
+                int v = i;
+                figures.accept("variant_" + v, new StageReport(journeys.stream().filter(j -> kestrel.protocol.V.at(j.dueNanos()) == v).flatMap(passages::follow).toList()).brief());
+            }
             return CompletableFuture.completedFuture(true);
         }));
     }

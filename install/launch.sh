@@ -84,8 +84,8 @@ launch() {
     jvm_options+=(-XX:PerMethodTrapLimit=0 -XX:PerBytecodeTrapLimit=0)
     # On a virtual machine, growing the heap holds up every thread for a tenth of a second.
     if [[ $1 == generate ]]; then jvm_options+=(-Xms2g -XX:+AlwaysPreTouch); fi
-    # The text APIs' clients make garbage. Left to itself, the collector would give them gigabytes of untouched memory first.
-    if [[ " $* " == *' --door'* ]]; then jvm_options+=(-XX:ZCollectionIntervalMinor=1); fi
+    # The text APIs' clients make garbage, and so do a crash's fills. Left to itself, the collector would give them gigabytes of untouched memory first.
+    if [[ " $* " =~ \ --door|\ --workload[\ =](crash|panic) ]]; then jvm_options+=(-XX:ZCollectionIntervalMinor=1); fi
   elif [[ ${jvm_options[0]} == @* && -f $cache.light ]] && grep -qx -e -Dkestrel.light=true "${jvm_options[0]#@}"; then
     jvm_options+=(-XX:AOTCache="$cache.light")
   elif [[ -f $cache && ${1:-} != audit ]]; then

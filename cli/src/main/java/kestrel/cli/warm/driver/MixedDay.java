@@ -24,9 +24,7 @@ final class MixedDay {
     private Traffic next;
 
     MixedDay(Listing listing, long rate) {
-        // The last pair is left to {@link RareTraffic}.
-        population =
-                new Population(listing, WarmUpPlan.ACCOUNTS, listing.pairs().size() - 1);
+        population = new Population(listing, WarmUpPlan.ACCOUNTS, RareTraffic.firstPair(listing));
         add(Workload.READS, rate * 7 / 10);
         add(Workload.LISTING, rate * 2 / 10);
         add(Workload.LAST_UNIT, rate / 10);

@@ -6,6 +6,7 @@ import java.util.concurrent.CompletableFuture;
 import kestrel.client.Client;
 import kestrel.client.TransferBatch;
 import kestrel.protocol.Ladder;
+import kestrel.protocol.Listing;
 import kestrel.protocol.Pair;
 import kestrel.protocol.PairState;
 import kestrel.protocol.Request;
@@ -15,12 +16,15 @@ import kestrel.protocol.funds.Call.Transfers.Row;
 import kestrel.protocol.operate.SetPairState;
 
 /**
- * Takes one pair through an auction, a long sweep and a cascade of stops, again and again. A venue's first real one comes at its busiest
+ * Takes a pair of each shard through an auction, a long sweep and a cascade of stops, in turn. A venue's first real one comes at its busiest
  * moment, and would otherwise run in the interpreter. Nothing here depends on what becomes of a request.
  */
 final class RareTraffic {
     /** More than one piece of an uncross holds. */
     private static final int TRADES = 300;
+
+    /** More than one piece of a sweep holds. Every other lap has them, since more would crowd out the ordinary traffic. */
+    private static final int DEEP_TRADES = 4500;
 
     private static final int STOPS = 30;
     private static final int LEVELS = 100;
@@ -28,24 +32,34 @@ final class RareTraffic {
     private static final long FUNDED_LOTS = 1_000_000;
     private static final long REST_NANOS = 100_000_000;
 
-    private final Pair pair;
+    private final List<Pair> pairs;
     private final List<Client> clients;
+    private Pair pair;
+    private int rounds;
     private CompletableFuture<?> round = CompletableFuture.completedFuture(null);
     private long dueNanos;
     private int turn;
     private long lastId = 1L << 40;
 
     /** Each client has the accounts that leave its index when divided by their number. */
-    RareTraffic(Pair pair, List<Client> clients) {
-        this.pair = pair;
+    RareTraffic(Listing listing, List<Client> clients) {
+        pairs = listing.pairs().subList(firstPair(listing), listing.pairs().size());
+        pair = pairs.getFirst();
         this.clients = clients;
+    }
+
+    /** The pairs from this one on are its own. Pairs go to the shards in turn, so every matching process has some of them. */
+    static int firstPair(Listing listing) {
+        return listing.pairs().size() - listing.shards();
     }
 
     TransferBatch deposits() {
         List<Row> rows = new ArrayList<>();
         for (long account = clients.size(); account < 3L * clients.size(); account++) {
-            rows.add(new Row(account, pair.base(), pair.baseUnits(FUNDED_LOTS)));
-            rows.add(new Row(account, pair.quote(), pair.cost(MIDDLE_TICKS, FUNDED_LOTS)));
+            for (Pair each : pairs) {
+                rows.add(new Row(account, each.base(), each.baseUnits(FUNDED_LOTS)));
+                rows.add(new Row(account, each.quote(), each.cost(MIDDLE_TICKS, FUNDED_LOTS)));
+            }
         }
         return new TransferBatch("upheavals", rows);
     }
@@ -55,10 +69,12 @@ final class RareTraffic {
             dueNanos = nowNanos + REST_NANOS;
         } else if (nowNanos >= dueNanos) {
             turn = (turn + 1) % clients.size();
+            pair = pairs.get(rounds % pairs.size());
+            int swept = rounds++ / pairs.size() % 2 == 0 ? TRADES : DEEP_TRADES;
             round = setState(PairState.AUCTION)
                     .thenCompose(_ -> collect())
                     .thenCompose(_ -> setState(PairState.OPEN))
-                    .thenCompose(_ -> crash());
+                    .thenCompose(_ -> crash(swept));
         }
     }
 
@@ -75,8 +91,8 @@ final class RareTraffic {
         return clients.get(turn).sync();
     }
 
-    private CompletableFuture<Void> crash() {
-        for (int i = 0; i < TRADES + STOPS; i++) {
+    private CompletableFuture<Void> crash(int swept) {
+        for (int i = 0; i < swept + STOPS; i++) {
             offer(limit(Side.BUY, MIDDLE_TICKS - i % LEVELS, 1));
         }
         for (int i = 1; i <= STOPS; i++) {
@@ -87,7 +103,7 @@ final class RareTraffic {
                     .build();
             offer(new Request().quote(account(Side.BUY), ++lastId, pair.id(), ladder));
         }
-        offer(sell(TRADES));
+        offer(sell(swept));
         return clients.get(turn).sync();
     }
 

@@ -56,7 +56,7 @@ final class WarmUpTraffic implements Agent {
                     .accounts(new Accounts(List.of(new Accounts.Slice(1, lastOwnAccount, count, i))));
             clients.add(group.add(options, this::onReport));
         }
-        rare = new RareTraffic(listing.pairs().getLast(), clients);
+        rare = new RareTraffic(listing, clients);
         resuming = plan.hasApis() ? new ResumingClients(group, folder) : null;
         Client first = clients.getFirst();
         funded = first.whenReady()

@@ -45,7 +45,7 @@ final class MemoryPipe {
         this.loop = loop;
         this.connection = connection;
         this.socket = socket;
-        mayOffer = socket.parent() == null;
+        mayOffer = socket.parent() == null && System.getenv("KNOSHM") == null;
         countedSinceNanos = loop.nanos();
     }
 

@@ -34,7 +34,7 @@ public final class WorkBatch implements Merge.Sink {
     private final Encoder results = new Encoder();
     private final Decoder reader = new Decoder();
     private final Decoder entry = new Decoder();
-    private int appliedBytes;
+    private int appliedBytes; int shard = -1;
     private long appliedStamp;
     private @Nullable Failure failure;
     private long lastWork;
@@ -69,7 +69,7 @@ public final class WorkBatch implements Merge.Sink {
                 break;
             }
             appliedStamp = stamp;
-            applyEntry(reader.count(), stamp, reader.blob(entry));
+            long t0 = System.nanoTime(); applyEntry(reader.count(), stamp, reader.blob(entry)); if (shard >= 0 && (results.size() > 2048 || kestrel.protocol.Stamp.micros(stamp) % 4 == 0)) kestrel.protocol.Span.end('S', t0, results.size(), shard, stamp);
             appliedBytes = reader.offset();
             long work = Math.max(results.size(), machine.lastCost() * BYTES_PER_ORDER_SEEN);
             lastWork += work;

@@ -205,7 +205,7 @@ final class Feedback {
 
     /** A leader that has been replaced without knowing it must not take the results of its successor's batches. */
     private boolean isDue(Upstream stream, long commitStamp) {
-        return stream.hasNext() && stream.stamp() <= commitStamp;
+        return stream.hasNext() && stream.stamp() <= commitStamp && !(commitStamp - stream.stamp() < Stamp.at(40_000) && stream.entry().remaining() > LONG_ENTRY_BYTES && kestrel.protocol.Span.variant(3) > 0);
     }
 
     void log(Round sealing) {

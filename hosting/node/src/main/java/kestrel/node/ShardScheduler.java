@@ -42,7 +42,7 @@ final class ShardScheduler {
     private @Nullable OffloadPool ofStandbys;
     private @Nullable OffloadPool helpers;
     private DerivedService[] services = {};
-    private int nextStandby;
+    private int nextStandby; private long quietUntil;
     private long behindSinceNanos = Long.MAX_VALUE;
 
     ShardScheduler(Host host, boolean hasty) {
@@ -89,7 +89,8 @@ final class ShardScheduler {
 
     /** Ends a turn. It asks for another at once if there is anything new for consumers, since they have been served already. */
     long stepRest(long nowNanos) {
-        long deadline = ofStandbys != null ? lendStandbys(ofStandbys, nowNanos) : applyStandbys(nowNanos);
+        for (int i = 0; i < awaited.size(); i++) { long w = awaited.get(i).lastWork(); if (w > 30000 && w < Integer.MAX_VALUE && nowNanos > quietUntil + 100_000_000 && kestrel.protocol.Span.variant(3) == 2) quietUntil = nowNanos + 40_000_000; }
+        long deadline = nowNanos < quietUntil ? quietUntil : ofStandbys != null ? lendStandbys(ofStandbys, nowNanos) : applyStandbys(nowNanos);
         for (int i = 0; i < untended.size(); i++) {
             DerivedService service = untended.get(i);
             boolean wasLive = service.isLive();

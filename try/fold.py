@@ -13,9 +13,10 @@ for v in range(V):
     R=collections.defaultdict(list);X=collections.defaultdict(list);C=[]
     S=[s for s in starts[1:] if int((s+20)/500)%V==v]
     for s in S:
-        w=E[bisect.bisect(T,s-8):bisect.bisect(T,s+300)];W=collections.defaultdict(list)
+        w=E[bisect.bisect(T,s-8):bisect.bisect(T,s+120)];W=collections.defaultdict(list)
         for e in w:
             if e[3]=='S' and e[5]!='s' and e[2]>2048:W['H' if e[6]==hot else 'S'+e[4][1]].append(e)
+            elif e[3]=='U' and e[5]!='s':W['U'].append(e)
             elif e[3] in 'CD' or e[3]=='G' and e[2]>2048:W[e[3]+e[4][1:]].append(e)
         for k,x in W.items():
             tot=sum(e[2] for e in x);a=n=0
@@ -29,5 +30,5 @@ for v in range(V):
             f=first.get((e[6],e[7]));g=G.get((e[6],e[7]))
             if 15<e[1]<30 and f and g and e[7] in first:
                 t=[e[0],first[e[7]],f[0],f[0]+f[1],st.mean(g),e[0]+e[1]];X[e[6]==hot].append([b-a for a,b in zip(t,t[1:])])
-    print('v%d'%v,len(S),'waves;',*['%s %.0f-%.0f/%.0f %.1fM %d;'%(k,*[m([x[i] for x in y]) for i in range(5)]) for k,y in sorted(R.items()) if m([x[3] for x in y])>.2],
-      '>5..25,batches,lead',*['%d'%m([c[i] for c in C]) for i in range(7)],*['| %s %d:'%('hot' if h else 'cold',len(x))+' '.join('%.1f'%st.mean(y[i] for y in x) for i in range(5)) for h,x in X.items()])
+    print('v%d'%v,len(S),*['%s %.0f-%.0f/%.0f %.1fM %d;'%(k,*[m([x[i] for x in y]) for i in range(5)]) for k,y in sorted(R.items()) if k not in('G1','S2') and m([x[3] for x in y])>.1],
+      '>',*['%d'%m([c[i] for c in C]) for i in range(7)],*['| %s %d:'%('hot' if h else 'cold',len(x))+' '.join('%.1f'%st.mean(y[i] for y in x) for i in range(5)) for h,x in X.items()])

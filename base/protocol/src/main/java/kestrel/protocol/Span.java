@@ -11,8 +11,10 @@ public final class Span {
             return m;
         } catch (java.io.IOException e) { return null; }
     }
+    private static final java.lang.management.ThreadMXBean T = OUT == null ? null : java.lang.management.ManagementFactory.getThreadMXBean();
+    public static long cpu() { return T == null ? 0 : T.getCurrentThreadCpuTime(); }
     /** Drawn for each half second. */
-    public static int variant(int count) { return (int) (System.nanoTime() / 500_000_000 % count); }
+    public static int variant(int count) { return OUT == null ? 0 : (int) (System.nanoTime() / 500_000_000 % count); }
     public static void end(char kind, long start, int size, int shard, long stamp) {
         if (OUT == null) return;
         int at = AT.getAndAdd(32);

@@ -68,6 +68,24 @@ final class LevelTree extends AvlTree {
         }
     }
 
+    /** As {@link #remove}, for the node of the lowest rank. Returns the one that is the first now, if any. */
+    int removeFirst(int ladder) {
+        int depth = 0;
+        int node = root(ladder);
+        for (; left(node) != NONE; node = left(node)) {
+            path[depth++] = IntPair.of(node, LEFT);
+        }
+        // With no left child, its right one can only be a leaf.
+        int leaf = right(node);
+        int next = leaf != NONE || depth == 0 ? leaf : IntPair.high(path[depth - 1]);
+        if (leaf == NONE) {
+            rebalance(ladder, depth, NONE);
+        } else {
+            passToSuccessor(ladder, depth, node);
+        }
+        return next;
+    }
+
     /** The longest path through the ladder's tree. */
     int depth(int ladder) {
         return height(root(ladder));

@@ -199,19 +199,23 @@ final class Levels {
 
     private void removeWithNode(int ladder, int level) {
         int node = LevelPages.holds(level) ? pages.end(LevelPages.pageOf(level)) : level;
-        tree.remove(ladder, node);
-        nodes.remove(node);
         if (best(ladder) == level) {
-            ladders.set(ladder, BEST, firstOf(tree.first(ladder)));
+            ladders.set(ladder, BEST, firstOf(tree.removeFirst(ladder)));
+        } else {
+            tree.remove(ladder, node);
         }
+        nodes.remove(node);
     }
 
     private boolean mayStartPage(int ladder, long rank, int best) {
         if (!pages.hasRoom() || (best != NONE && rank - rank(best) > NEAR) || !rules.keepLevelsInPages()) {
             return false;
         }
-        // A ladder's ranks have one sign, so only the lowest page of bids has no rank before it.
         long start = LevelPages.startOf(rank);
+        if (best == NONE || rank < rank(best)) {
+            return best == NONE || LevelPages.startOf(rank(best)) != start;
+        }
+        // A ladder's ranks have one sign, so only the lowest page of bids has no rank before it.
         int next = start == Long.MIN_VALUE ? tree.first(ladder) : tree.after(ladder, start - 1);
         return next == NONE || LevelPages.startOf(nodes.keyB(next)) != start;
     }

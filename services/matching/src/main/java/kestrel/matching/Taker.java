@@ -53,7 +53,7 @@ final class Taker {
     private final Rules rules;
     private final WorkBudget budget;
     private final ResultWriter results;
-    private final UpcomingOrders ahead;
+    private final SweepPrefetch ahead;
     private final RestingOrder makers;
     private final Trade trade = new Trade();
     private final HiddenParts hidden = new HiddenParts();
@@ -107,7 +107,7 @@ final class Taker {
         this.rules = rules;
         this.budget = budget;
         this.results = results;
-        ahead = new UpcomingOrders(books, UpcomingOrders.Use.SWEEP);
+        ahead = new SweepPrefetch(books);
         makers = resting.another();
     }
 
@@ -271,11 +271,8 @@ final class Taker {
                 cutShort = true;
                 return;
             }
-            if (met >= UpcomingOrders.UNFETCHED) {
-                if (met == UpcomingOrders.UNFETCHED && trades <= met) {
-                    ahead.clear();
-                }
-                ahead.onMeeting(front, openLots, Levels.rank(side.opposite(), limit));
+            if (met >= SweepPrefetch.UNFETCHED) {
+                ahead.onMeeting(front, met, openLots, Levels.rank(side.opposite(), limit));
             }
             boolean own = maker.isOf(request.account, firm);
             if (!countMaker(own) || (watchesExpiries && extras.isDue(books, front, nowMicros))) {

@@ -20,8 +20,13 @@ final class UpcomingOrders {
         UNCROSS
     }
 
-    /** So many makers are met before the first fetch, since most orders meet no more. */
-    static final int UNFETCHED = 4;
+    /** Small orders that fetch nothing may take so many between two sweeps. */
+    private static final int MOST_SKIPPED = 256;
+
+    /** From so many orders on, a sweep has more queues walked than it needs. They cost little beside its own, and serve the next sweep. */
+    private static final int LONG_SWEEP = 512;
+
+    private static final int FIRST_WALK = 160;
 
     /** A walk lists this many times what has been met, so a sweep that ends early has wasted a bounded share. */
     private static final int GROWTH = 32;
@@ -30,6 +35,10 @@ final class UpcomingOrders {
     private static final int MOST_ORDERS = 32 * 1024;
 
     private static final int QUEUES = 32;
+
+    /** About as many cache misses as a core overlaps. */
+    private static final int FEW_QUEUES = 16;
+
     private static final int GROUP = 64;
 
     private final Books books;
@@ -70,16 +79,33 @@ final class UpcomingOrders {
         met = 0;
     }
 
+    /** How many of the listed orders have yet to be met. */
+    int remaining() {
+        return count - next;
+    }
+
+    /** Passes over listed orders that have gone without being met, if this one follows soon. Returns whether it is now the next. */
+    boolean skipTo(int order) {
+        for (int at = next; at < Math.min(count, next + MOST_SKIPPED); at++) {
+            if (upcoming[at] == order) {
+                next = at;
+                fetched = Math.max(fetched, at);
+                return true;
+            }
+        }
+        return false;
+    }
+
     /** Call it for each order in priority, before using it. A repeated call costs nothing. No more than so many lots will be taken. */
     void onMeeting(int order, long wantedLots, long limitRank) {
         if (next > 0 && upcoming[next - 1] == order) {
             return;
         }
         met = Math.min(met + 1, MOST_ORDERS);
-        if (next == count || upcoming[next] != order) {
+        if (next == count || (upcoming[next] != order && !skipTo(order))) {
             // Orders that leave out of turn, as a pulled ladder's do, must not cause a long walk each.
             met = next == count ? met : 1;
-            walk(order, Math.min((met + UNFETCHED) * GROWTH, MOST_ORDERS), wantedLots, limitRank);
+            walk(order, Math.min(FIRST_WALK + met * GROWTH, MOST_ORDERS), wantedLots, limitRank);
         }
         if (next++ == fetched) {
             fetchGroup();
@@ -93,8 +119,9 @@ final class UpcomingOrders {
         }
         lotsPerOrder = count == 0 ? books.open(first) : lotsPerOrder;
         // Half as many as there is room for, since a queue that is cut off wastes the walks of all behind it.
-        long lots = Math.min(wantedLots, Math.min(lotsPerOrder, Integer.MAX_VALUE) * most / 2);
-        int queues = gather(first, lots, limitRank);
+        long roomLots = Math.min(lotsPerOrder, Integer.MAX_VALUE) * most / 2;
+        boolean isLong = use == Use.SWEEP && wantedLots / LONG_SWEEP >= lotsPerOrder;
+        int queues = gather(first, wantedLots, isLong ? FEW_QUEUES : 1, roomLots, limitRank);
         int going = queues;
         int steps = 0;
         long lotsSeen = 0;
@@ -122,7 +149,7 @@ final class UpcomingOrders {
         putInOrder(steps, queues, going == 0 ? queues - 1 : numbers[0]);
     }
 
-    private int gather(int first, long lots, long limitRank) {
+    private int gather(int first, long wantedLots, int leastQueues, long roomLots, long limitRank) {
         int queues = 0;
         long gathered = 0;
         int level = books.level(first);
@@ -132,7 +159,7 @@ final class UpcomingOrders {
             queues++;
             gathered += levels.lots(level);
             level = levels.after(level);
-        } while (level != NONE && gathered < lots && queues < QUEUES && levels.rank(level) <= limitRank);
+        } while (level != NONE && gathered < roomLots && (gathered < wantedLots || queues < leastQueues) && queues < QUEUES && levels.rank(level) <= limitRank);
         Arrays.fill(places, 0, queues, 0);
         return queues;
     }

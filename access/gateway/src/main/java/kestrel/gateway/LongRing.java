@@ -34,8 +34,8 @@ final class LongRing {
         return pages[(int) (index >> pageShift) & (pages.length - 1)][(int) index & pageMask];
     }
 
-    void set(long index, long value) {
-        pages[(int) (index >> pageShift) & (pages.length - 1)][(int) index & pageMask] = value;
+    void setBits(long index, long bits) {
+        pages[(int) (index >> pageShift) & (pages.length - 1)][(int) index & pageMask] |= bits;
     }
 
     void add(long value) {
@@ -48,8 +48,18 @@ final class LongRing {
     /** The last long is padded. */
     void addBytes(byte[] bytes, int offset, int length) {
         int whole = length & -Long.BYTES;
-        for (int at = 0; at < whole; at += Long.BYTES) {
-            add((long) LONGS.get(bytes, offset + at));
+        for (int at = 0; at < whole; ) {
+            int place = (int) end & pageMask;
+            if (place == 0) {
+                addPage();
+            }
+            int count = Math.min((whole - at) / Long.BYTES, pageMask + 1 - place);
+            long[] page = lastPage;
+            for (int i = 0; i < count; i++) {
+                page[place + i] = (long) LONGS.get(bytes, offset + at + i * Long.BYTES);
+            }
+            end += count;
+            at += count * Long.BYTES;
         }
         if (whole < length) {
             long rest = 0;

@@ -15,8 +15,8 @@ import org.jspecify.annotations.Nullable;
  * depends on what that client has missed, and not on everybody's traffic.
  *
  * <p>All logs share one ring of longs. An entry is named by its index there, and is followed by a <em>mention</em> of each account that
- * it concerns. The mentions of a bucket of accounts form a chain, from the newest back. A mention holds its bucket in place of its link
- * until a group of them is linked: each link reads a random place of a large table, and in a group those misses of the cache overlap.
+ * it concerns. The mentions of a bucket of accounts form a chain, from the newest back. Mentions are linked
+ * a group at a time: each link reads a random place of a large table, and in a group those misses of the cache overlap.
  *
  * <pre>
  * entry:   log, payload's length | checksums before, after | position before | stamp before | position after | stamp | payload...
@@ -49,7 +49,7 @@ final class Tail {
     private static final int DIRECTORY_PAGE_LONGS = 512;
     private static final int BYTES_PER_BUCKET = 512;
     private static final int MOST_BUCKETS = 1 << 19;
-    private static final int MOST_UNLINKED = 1024;
+    private static final int MOST_UNLINKED = 256;
     private static final long TRIM_NANOS = 100_000_000;
 
     private record Mark(long nanos, long end) {}
@@ -63,6 +63,8 @@ final class Tail {
     private final long[] heads;
 
     private final long[] unlinked = new long[MOST_UNLINKED];
+    private final int[] unlinkedBuckets = new int[MOST_UNLINKED];
+    private final long[] links = new long[MOST_UNLINKED];
     private int unlinkedCount;
     private final int bucketBits;
     private final ArrayDeque<Mark> marks = new ArrayDeque<>();
@@ -235,23 +237,28 @@ final class Tail {
     private void mention(int bucket, long check) {
         if (newestEntry != NONE) {
             long index = ring.end();
-            ring.add(((long) bucket << ENTRY_BITS | (index - newestEntry)) << CHECK_BITS | check);
-            unlinked[unlinkedCount++] = index;
+            ring.add((index - newestEntry) << CHECK_BITS | check);
+            unlinked[unlinkedCount] = index;
+            unlinkedBuckets[unlinkedCount++] = bucket;
             if (unlinkedCount == MOST_UNLINKED) {
                 link();
             }
         }
     }
 
+    /** As many misses overlap as the processor's window holds turns of the first loop, so that does little else. */
     private void link() {
+        long[] newest = heads;
+        long[] indexes = unlinked;
+        int[] buckets = unlinkedBuckets;
+        long[] before = links;
+        for (int i = 0, count = unlinkedCount; i < count; i++) {
+            before[i] = newest[buckets[i]];
+            newest[buckets[i]] = indexes[i];
+        }
         for (int i = 0; i < unlinkedCount; i++) {
-            long index = unlinked[i];
-            if (index >= ring.first()) {
-                long mention = ring.get(index);
-                int bucket = (int) (mention >>> LINK_SHIFT);
-                long link = Math.min(index - heads[bucket], FARTHEST);
-                heads[bucket] = index;
-                ring.set(index, link << LINK_SHIFT | (mention & ((1L << LINK_SHIFT) - 1)));
+            if (indexes[i] >= ring.first()) {
+                ring.setBits(indexes[i], Math.min(indexes[i] - before[i], FARTHEST) << LINK_SHIFT);
             }
         }
         unlinkedCount = 0;

@@ -120,7 +120,7 @@ final class Reporter {
     }
 
     void onReports(Decoder in, ReportCursor cursor, List<Attachment> attachments, Listing listing) {
-        events.readHeader(in);
+int n0 = in.remaining(); long t0 = n0 > 512 ? System.nanoTime() : 0; events.readHeader(in);
         if (events.shard >= cursor.shards() || events.positionAfter <= cursor.position(events.shard)) {
             throw new MalformedException("reports do not follow the cursor");
         }
@@ -159,7 +159,7 @@ final class Reporter {
             cutShort.put(events.shard, new CutShort(events.request.pair, events.pairSeq, tag));
         }
         unfinished = false;
-        cursor.advance(events.shard, events.positionAfter, events.chainAfter, events.stamp);
+        cursor.advance(events.shard, events.positionAfter, events.chainAfter, events.stamp); if (t0 != 0) kestrel.protocol.Span.end('C', t0, n0, events.shard, events.stamp);
     }
 
     private void onContinued() {

@@ -188,7 +188,7 @@ final class ShardFeeds {
                 return false;
             }
             spent += entry.remaining() + 1;
-            List<Subscription> served = router.route(feed, entry);
+            int n0 = entry.remaining(); long t0 = System.nanoTime(); List<Subscription> served = router.route(feed, entry); if (n0 > 2048 || kestrel.protocol.Stamp.micros(feed.stream.stamp()) % 4 == 0) kestrel.protocol.Span.end('G', t0, n0, shard, feed.stream.stamp());
             feed.admitJoiners();
             if (feed != live && (setAsideCongested(feed, served) || hasCaughtUp(feed))) {
                 return false;

@@ -354,7 +354,7 @@ public final class DerivedService implements Source, StoreOwner<DerivedMachine> 
             this.log = log;
             machine = state.machine();
             memory = state.memory();
-            piece = new WorkBatch(machine);
+            piece = new WorkBatch(machine); piece.shard = index < wiring.shards() ? index : -1;
             output =
                     new DerivedOutput(host.platform(), name, log, state.header().output());
             stamp = state.header().stamp();

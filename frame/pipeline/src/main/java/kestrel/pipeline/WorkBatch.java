@@ -35,7 +35,7 @@ public final class WorkBatch implements Merge.Sink {
     private final Encoder results = new Encoder();
     private final Decoder reader = new Decoder();
     private final Decoder entry = new Decoder();
-    private int appliedBytes;
+    private int appliedBytes; int shard = -1;
     private long appliedStamp;
     private @Nullable Failure failure;
     private long lastWork;
@@ -70,7 +70,7 @@ public final class WorkBatch implements Merge.Sink {
                 break;
             }
             appliedStamp = stamp;
-            applyEntry(reader.count(), stamp, reader.blob(entry));
+            long c0 = shard == 0 && isLent() ? kestrel.protocol.Span.cpu() : 0; long t0 = System.nanoTime(); applyEntry(reader.count(), stamp, reader.blob(entry)); if (c0 != 0 && results.size() > 2048) kestrel.protocol.Span.end('U', t0, (int) (kestrel.protocol.Span.cpu() - c0), shard, stamp); if (shard >= 0 && (results.size() > 2048 || kestrel.protocol.Stamp.micros(stamp) % 4 == 0)) kestrel.protocol.Span.end('S', t0, results.size(), shard, stamp);
             appliedBytes = reader.offset();
             long work = Math.max(results.size(), machine.lastCost() * BYTES_PER_ORDER_SEEN);
             lastWork += work;

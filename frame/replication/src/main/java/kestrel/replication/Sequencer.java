@@ -419,7 +419,7 @@ final class Sequencer implements LogAuthor, QuotaScheduler.Rounds {
         long epoch = leader.epoch();
         BatchWriter.writeHeader(epoch, log.log.end() - log.commit(), entry.clear());
         group.host.stageMarks.onBatch(StageMarks.Point.DECIDED, sealed.stamp);
-        log.append(sealed.stamp, payload.wrap(entry.raw(sealed.batch)));
+        kestrel.protocol.Span.end('A', System.nanoTime(), sealed.batch.size(), 0, sealed.stamp); log.append(sealed.stamp, payload.wrap(entry.raw(sealed.batch)));
         state.reach(log.log.end(), log.log.endChain(), sealed.stamp, epoch, sealed.venue);
         replies.hold(sealed.replies, log.log.end());
         courier.onSealed(log.log.end(), sealed.recordedCount);

@@ -100,7 +100,7 @@ public final class JvmOptions {
     static String of(Role role, List<ProcessSpec> members) {
         return of(role)
                 + (role == Role.FUNDS ? NO_SPECULATION : "")
-                + (role == Role.GATEWAY ? READY_FOR_A_CROWD : "")
+                + (role == Role.GATEWAY && System.getenv("KSERIAL") == null ? READY_FOR_A_CROWD : "")
                 + (isOneOfMany(role, members) ? ONE_OF_MANY : "");
     }
 
@@ -152,7 +152,7 @@ public final class JvmOptions {
         String heap = holdsAccounts ? "25g" : role == Role.MATCHING ? "15g" : "6g";
         String collector = role != Role.GATEWAY
                 ? SERIAL_COLLECTOR.formatted("24m")
-                : hasShenandoah() ? CONCURRENT_COLLECTOR : SERIAL_COLLECTOR.formatted("192m");
+                : hasShenandoah() && System.getenv("KSERIAL") == null ? CONCURRENT_COLLECTOR : SERIAL_COLLECTOR.formatted("192m");
         return collector + """
                 # The heap is reserved at its full size, which costs nothing until it is touched.
                 -XX:InitialRAMPercentage=75

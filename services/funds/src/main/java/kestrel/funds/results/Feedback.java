@@ -66,7 +66,7 @@ public final class Feedback {
         this.prefetch = new Prefetch(state);
     }
 
-    public void take(Decoder effects) {
+    public void take(Decoder effects) { int n0 = effects.remaining(); long t0 = System.nanoTime(); take0(effects); if (n0 > 16384) kestrel.protocol.Span.end('D', t0, n0, 0, 0); } private void take0(Decoder effects) {
         effect.wrap(effects.array());
         int end = effects.offset() + effects.remaining();
         for (int first = effects.offset(); first < end; ) {

@@ -355,7 +355,7 @@ final class Sender implements Agent, ReportListener {
             case RESTING, WAITING, FILL, DONE -> {
                 if (report.firstResult) {
                     results++;
-                    meter.result(flight, report.pair, nowNanos);
+                    meter.result(flight, report.pair, nowNanos); if (Flight.is(flight, Flight.MEASURED) && nowNanos - Flight.intendedNanos(flight) > 5_000_000) kestrel.protocol.Span.end('R', System.nanoTime() - (nowNanos - Flight.intendedNanos(flight)), 0, report.shard, report.timeMicros);
                     for (int i = 0; i < hardships.size() && Flight.is(flight, Flight.MEASURED); i++) {
                         hardships.get(i).result(report.account, report.pair, nowNanos - Flight.intendedNanos(flight));
                     }

@@ -9,9 +9,10 @@ for e in E:
 G=collections.defaultdict(list)
 for e in E:
     if e[3]=='G':G[e[6],e[7]].append(e[0]+e[1])
+worst=max(starts,key=lambda s:sum(e[1]>20 and s-8<e[0]<s+200 for e in L));print('worst at %.1f s'%(worst/1e3-t0/1e9))
 for v in range(2):
     R=collections.defaultdict(list);X=collections.defaultdict(list);C=[]
-    S=starts[1:] if v else starts[:1]
+    S=starts[1:] if v else [worst]
     for s in S:
         w=E[bisect.bisect(T,s-8):bisect.bisect(T,s+200)];W=collections.defaultdict(list)
         for e in w:
@@ -32,10 +33,10 @@ for v in range(2):
                 t=[e[0],first[e[7]],f[0],f[0]+f[1],st.mean(g),e[0]+e[1]];X[e[6]==hot].append([b-a for a,b in zip(t,t[1:])])
     print('v%d'%v,len(S),*['%s %.0f-%.0f/%.0f %.1fM %d;'%(k,*[m([x[i] for x in y]) for i in range(5)]) for k,y in sorted(R.items()) if k not in('G1','S2') and m([x[3] for x in y])>.1],
       '>',*['%d'%m([c[i] for c in C]) for i in range(7)],*['| %s %d:'%('hot' if h else 'cold',len(x))+' '.join('%.1f'%st.mean(y[i] for y in x) for i in range(5)) for h,x in X.items()])
-c=collections.Counter(int((e[0]-starts[0]+100)//500) for e in L if e[1]>20)
+c=collections.Counter(int((e[0]-worst+100)//500) for e in L if e[1]>20)
 print('>20ms, hundreds by half second:',*['%d:%d'%(k,n/100) if k<0 else n//100 for k,n in sorted(c.items())])
 x=sorted((e for e in E if e[3] in 'SGC' and e[5]!='s'),key=lambda e:-e[1])[:7]
-print('longest:',*['%s%s@%d %.0f/%dk'%(e[3],e[4],e[0]-starts[0],e[1],e[2]/1000) for e in x],sep='; ')
+print('longest:',*['%s%s@%d %.0f/%dk'%(e[3],e[4],e[0]-worst,e[1],e[2]/1000) for e in x],sep='; ')
 if F:
     for a,b in((-.15,.3),(1.85,2.3)):
-        p=[min(F,key=lambda f:abs(f[0]-starts[0]/1e3-t))[1] for t in(a,b)];print('faults/jit ms',*['%s %d/%d'%(k,p[1][k][0]-p[0][k][0],p[1][k][1]-p[0][k][1]) for k in sorted(p[0]) if k in('b','g0','m0','f0')],end='; ')
+        p=[min(F,key=lambda f:abs(f[0]-worst/1e3-t))[1] for t in(a,b)];print('faults/jit ms',*['%s %d/%d'%(k,p[1][k][0]-p[0][k][0],p[1][k][1]-p[0][k][1]) for k in sorted(p[0]) if k in('b','g0','m0','f0')],end='; ')

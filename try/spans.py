@@ -5,12 +5,12 @@ p=subprocess.Popen(['./kestrel','bench','--check-later',*sys.argv[1:]],stderr=su
 F=[]
 def watch():
     import glob
-    time.sleep(14.4)
+    time.sleep(13.5)
     C={f:[t for t in glob.glob(f'/proc/{f}/task/*') if 'Compiler' in open(t+'/comm').read()] for f in list(N)}
     def ran(t):
         try:return int(open(t+'/schedstat').read().split()[0])/1e6
         except OSError:return 0
-    for _ in range(45):
+    for _ in range(55):
         F.append((time.monotonic(),{N[f]:(int(open(f'/proc/{f}/stat').read().split()[9]),sum(map(ran,C[f]))) for f in C}));time.sleep(.08)
 for l in p.stdout:
     if l.startswith('sending') and not t0:t0=time.monotonic_ns();__import__('threading').Thread(target=watch).start()

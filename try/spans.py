@@ -6,7 +6,7 @@ F=[]
 def watch():
     import glob
     time.sleep(13.5)
-    C={f:[t for t in glob.glob(f'/proc/{f}/task/*') if 'Compiler' in open(t+'/comm').read()] for f in list(N)}
+    C={f:[t for t in glob.glob(f'/proc/{f}/task/*') if 'Compiler' in open(t+'/comm').read()] for f in list(N) if os.path.exists(f'/proc/{f}/stat')}
     def ran(t):
         try:return int(open(t+'/schedstat').read().split()[0])/1e6
         except OSError:return 0

@@ -3,6 +3,7 @@ package kestrel.client;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -60,6 +61,12 @@ final class Reporter {
     private final Map<Integer, CutShort> cutShort = new HashMap<>();
 
     private record CutShort(int pair, long pairSeq, long tag) {}
+
+    /**
+     * Having one also loads its class early. The JVM would otherwise discard the compiled {@link #onReports} at the first request that is
+     * cut short, which comes in a crash (journal/stalls-and-crashes.md).
+     */
+    private static final CutShort NOT_CUT_SHORT = new CutShort(-1, 0, 0);
 
     Reporter(
             ReportListener listener,
@@ -163,9 +170,9 @@ int n0 = in.remaining(); long t0 = n0 > 512 ? System.nanoTime() : 0; events.read
     }
 
     private void onContinued() {
-        CutShort begun = cutShort.remove(events.shard);
-        own = begun != null && begun.pair == events.pair && begun.pairSeq == events.pairSeq;
-        tag = begun != null && own ? begun.tag : 0;
+        CutShort begun = Objects.requireNonNullElse(cutShort.remove(events.shard), NOT_CUT_SHORT);
+        own = begun.pair == events.pair && begun.pairSeq == events.pairSeq;
+        tag = own ? begun.tag : 0;
         firstResult = false;
         continued = true;
         unfinished = true;

@@ -84,6 +84,7 @@ launch() {
     jvm_options+=(-XX:PerMethodTrapLimit=0 -XX:PerBytecodeTrapLimit=0)
     # On a virtual machine, growing the heap holds up every thread for a tenth of a second.
     if [[ $1 == generate ]]; then jvm_options+=(-Xms2g -XX:+AlwaysPreTouch); fi
+    if [[ -n ${KSERIAL:-} ]]; then jvm_options+=(-Xms4g -XX:+AlwaysPreTouch); fi
   elif [[ ${jvm_options[0]} == @* && -f $cache.light ]] && grep -qx -e -Dkestrel.light=true "${jvm_options[0]#@}"; then
     jvm_options+=(-XX:AOTCache="$cache.light")
   elif [[ -f $cache && ${1:-} != audit ]]; then

@@ -31,7 +31,7 @@ public final class StreamServer implements Agent {
     private final Map<Link, Map<Integer, Subscription>> bySlot = new HashMap<>();
     private final List<Subscription> prompt = new ArrayList<>();
     private final List<Subscription> others = new ArrayList<>();
-    private long replays;
+    private long replays, tAt, tPieces, tSeen, tNanos;
     /** Of those met in this turn that want a replay, the one that has waited longest. */
     private @Nullable Subscription nextReplay;
 
@@ -65,6 +65,11 @@ public final class StreamServer implements Agent {
 
     @Override
     public long step(long nowNanos) {
+        if (nowNanos - tAt > 250_000_000 || tAt == 0) {
+            tAt = nowNanos;
+            if (tPieces > 0) host.platform().note("REPLAY " + tPieces + " " + tSeen + " " + tNanos / 1_000_000);
+            tPieces = tSeen = tNanos = 0;
+        }
         long deadline = serve(prompt, nowNanos);
         host.mesh().flush();
         deadline = Math.min(deadline, Math.min(serve(others, nowNanos), replayNext(nowNanos)));
@@ -103,7 +108,12 @@ public final class StreamServer implements Agent {
             return IDLE;
         }
         next.lastReplay = ++replays;
-        return replay(next, nowNanos);
+        long t0 = System.nanoTime(), e0 = Subscription.SEEN;
+        long due = replay(next, nowNanos);
+        tNanos += System.nanoTime() - t0;
+        tSeen += Subscription.SEEN - e0;
+        tPieces++;
+        return due;
     }
 
     private long replay(Subscription subscription, long nowNanos) {

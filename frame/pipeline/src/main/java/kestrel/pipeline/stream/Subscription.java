@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
 /** Serves one consumer one log. Recent entries come from memory, and older ones from a worker that reads the disk. */
 final class Subscription {
     static final int LIVE = 1;
+    static long SEEN;
     static final int BUSY = 2;
     private static final int MESSAGE_BYTES = 64 * 1024;
     private static final int SEARCHED_BYTES = 32 * 1024;
@@ -261,6 +262,7 @@ final class Subscription {
                 host.stageMarks.onEntry(StageMarks.Point.SENT, spec, entry.stamp());
             }
             position = entry.end();
+            SEEN++;
             boolean wasAtOldEntry = isAtOldEntry;
             isAtOldEntry = entry.stamp() < oldStamp && position < visible;
             if (isAtOldEntry && !wasAtOldEntry) {

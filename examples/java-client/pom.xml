@@ -23,7 +23,7 @@
     <dependency>
       <groupId>exchange.kestrel</groupId>
       <artifactId>kestrel-client</artifactId>
-      <version>0.7.0</version>
+      <version>0.8.0-SNAPSHOT</version>
     </dependency>
   </dependencies>
 

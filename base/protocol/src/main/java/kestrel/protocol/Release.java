@@ -7,7 +7,7 @@ package kestrel.protocol;
  */
 public record Release(String name, int latestRules) {
     /** Its name is the build's version, as a test checks. */
-    public static final Release THIS = new Release("0.7.0", Rulebook.LATEST.version());
+    public static final Release THIS = new Release("0.8.0-SNAPSHOT", Rulebook.LATEST.version());
 
     public void write(Encoder out) {
         out.text(name).varint(latestRules);

@@ -13,13 +13,14 @@ public enum Rulebook {
     /** Of 0.6.0-SNAPSHOT, which was released too. */
     V0_6,
     V0_6_0,
-    V0_7;
+    V0_7,
+    V0_8;
 
     /** The last that begins as soon as its release runs. Each later one waits for {@code upgrade finalize}. */
     public static final Rulebook BASE = V0_6_0;
 
     /** The last that this release knows, and so that of a venue that it creates. */
-    public static final Rulebook LATEST = V0_7;
+    public static final Rulebook LATEST = V0_8;
 
     private static final Rulebook[] VALUES = values();
 

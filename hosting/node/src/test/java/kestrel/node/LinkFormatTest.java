@@ -52,11 +52,12 @@ class LinkFormatTest {
         Path found = Files.write(Path.of("target").resolve(kept.getFileName()), now);
         if (!Files.exists(kept) && Release.THIS.name().endsWith("-SNAPSHOT")) {
             // No release has these versions yet. The first that does fails below, until its messages are pinned.
-            Path rollsFrom = pinned(version.getInt(null), Rulebook.BASE);
+            Rulebook previous = Rulebook.named(Rulebook.LATEST.version() - 1);
+            Path rollsFrom = pinned(version.getInt(null), previous);
             if (Files.exists(rollsFrom)) {
                 assertThat(now).startsWith(messageNumbers(rollsFrom));
             } else {
-                assertThat(pinned(version.getInt(null) - 1, Rulebook.BASE)).exists();
+                assertThat(pinned(version.getInt(null) - 1, previous)).exists();
             }
             return;
         }

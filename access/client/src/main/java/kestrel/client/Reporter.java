@@ -60,13 +60,14 @@ final class Reporter {
     /** For each shard, the session's request whose events go on in a later frame. */
     private final Map<Integer, CutShort> cutShort = new HashMap<>();
 
-    private record CutShort(int pair, long pairSeq, long tag) {}
+    /** @param owesFirstResult whether its pieces so far have only ended other accounts' orders */
+    private record CutShort(int pair, long pairSeq, long tag, boolean owesFirstResult) {}
 
     /**
      * Having one also loads its class early. The JVM would otherwise discard the compiled {@link #onReports} at the first request that is
      * cut short, which comes in a crash (journal/crash-waves.md).
      */
-    private static final CutShort NOT_CUT_SHORT = new CutShort(-1, 0, 0);
+    private static final CutShort NOT_CUT_SHORT = new CutShort(-1, 0, 0, false);
 
     Reporter(
             ReportListener listener,
@@ -163,7 +164,7 @@ final class Reporter {
             }
         }
         if (unfinished && own) {
-            cutShort.put(events.shard, new CutShort(events.request.pair, events.pairSeq, tag));
+            cutShort.put(events.shard, new CutShort(events.request.pair, events.pairSeq, tag, firstResult));
         }
         unfinished = false;
         cursor.advance(events.shard, events.positionAfter, events.chainAfter, events.stamp);
@@ -173,7 +174,7 @@ final class Reporter {
         CutShort begun = Objects.requireNonNullElse(cutShort.remove(events.shard), NOT_CUT_SHORT);
         own = begun.pair == events.pair && begun.pairSeq == events.pairSeq;
         tag = own ? begun.tag : 0;
-        firstResult = false;
+        firstResult = own && begun.owesFirstResult;
         continued = true;
         unfinished = true;
     }

@@ -79,6 +79,9 @@ final class Execution {
     /** Likewise, in place of the {@link #usualReason}. */
     private static final int FOR_USUAL_REASON = 64;
 
+    /** Added to the stored side for {@link #namesAccount}. */
+    private static final int NAMES_ACCOUNT = 0x80;
+
     /** Short reports store their reasons as differences from this. */
     private static final String USUAL_REASON = "cancelled";
 
@@ -118,6 +121,12 @@ final class Execution {
     /** Whether the venue gave public ids when the report was made. If not, it had no SecondaryOrderID, and so a resend has none. */
     boolean hasPublicId;
 
+    /**
+     * For an order that another account of its firm has ended. Accounts count their ids apart, so its ExecID needs the account too.
+     * Reports from before the rules of 0.8.0 had none, and so a resend has none.
+     */
+    boolean namesAccount;
+
     // For a trade.
     long tradeSeq;
     long lastPrice;
@@ -151,6 +160,7 @@ final class Execution {
         pairSeq = 0;
         firstTrade = 0;
         keptPublicId = 0;
+        namesAccount = false;
         flags = 0;
         timeMicros = 0;
         origClOrdId = "";
@@ -161,6 +171,7 @@ final class Execution {
     void setCause(Report event) {
         pairSeq = event.pairSeq;
         timeMicros = event.timeMicros;
+        namesAccount = event.outcome == Outcome.SELF_TRADE && event.request == null;
         Detail detail = type == ExecTypeValues.Expired || type == ExecTypeValues.Canceled ? event.detail : null;
         boolean showsNextPart = type == ExecTypeValues.Trade && keptPublicId != 0;
         flags = (showsNextPart ? WORKING : 0)
@@ -235,6 +246,7 @@ final class Execution {
                 .u8(side.ordinal()
                         | leftOut
                         | (hasPublicId ? HAS_PUBLIC_ID : 0)
+                        | (namesAccount ? NAMES_ACCOUNT : 0)
                         | (keptPublicId == 0 ? 0 : KEPT_PLACE)
                         | (order.conditions().needOwnRecord() ? HAS_CONDITIONS : 0));
         if (keptPublicId != 0) {
@@ -319,6 +331,7 @@ final class Execution {
         int storedSide = in.u8();
         side = SIDES[storedSide & 1];
         hasPublicId = (storedSide & HAS_PUBLIC_ID) != 0;
+        namesAccount = (storedSide & NAMES_ACCOUNT) != 0;
         keptPublicId = (storedSide & KEPT_PLACE) == 0 ? 0 : in.signed();
         timeMicros = (stored & TIMED) == 0 ? 0 : TimeUnit.MILLISECONDS.toMicros(madeMillis) - in.signed();
         tradeTimeMicros = type == ExecTypeValues.TradeCancel ? in.varint() : timeMicros;
@@ -503,7 +516,10 @@ final class Execution {
                 level || isFinal(status) || keptPublicId != 0 ? name(text.put('R')) : text.put('A');
             case ExecTypeValues.Trade, ExecTypeValues.TradeCancel ->
                 text.put(maker ? 'M' : 'T').number(tradeSeq);
-            default -> text.put('D').bytes(ownName.array(), ownName.size());
+            default -> {
+                text.put('D').bytes(ownName.array(), ownName.size());
+                yield namesAccount ? text.put('.').number(account) : text;
+            }
         };
     }
 

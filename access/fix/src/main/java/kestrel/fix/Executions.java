@@ -60,6 +60,15 @@ final class Executions {
                         label, state.price(), state.total(), state.filled(), state.filledValue(), state.conditions());
     }
 
+    /**
+     * For a report that is made from the ledger, which has no labels.
+     *
+     * @param isLabelKnown whether an empty label means that the order has none, so that its id is its ClOrdID, and no text's hash
+     */
+    static OrderState named(OrderState state, long id, boolean isLabelKnown) {
+        return state.label().isEmpty() ? labelled(state, isLabelKnown ? Long.toString(id) : TextIds.textOf(id)) : state;
+    }
+
     void onEvent(Report event) {
         if (event.missed != null) {
             onMissed(event, event.missed);
@@ -125,8 +134,8 @@ final class Executions {
         OrderState told = event.order == null ? counted(before, fill.limit(), fill.total(), event) : event.order;
         OrderState after = labelled(valued(told, row, event), before.label());
         firstTrade = orders.firstTradeAfter(row, event, after);
-        startFill(event, fill.side(), after.label().isEmpty() ? labelled(after, TextIds.textOf(id)) : after).reason =
-                Execution.MISSED;
+        // A drop copy's row may be from an earlier missed fill, and so lack a label that its order has.
+        startFill(event, fill.side(), named(after, id, !dropCopy)).reason = Execution.MISSED;
         send(event);
         orders.putOrder(account, id, event.pair, fill.side(), after, firstTrade);
         orders.doubtTerms(orders.find(account, id, event.pair));
@@ -143,11 +152,11 @@ final class Executions {
     private void begin(Report event, Request request) {
         pair = event.pair;
         pairSeq = event.pairSeq;
+        announced = event.continued && wasAnnounced(event, request);
         // A stop that enters is known by its row, as a maker is.
-        own = !dropCopy && !request.isTriggered() && (event.own || store.isOwn(request, event.continued));
-        announced = event.continued;
+        own = !dropCopy && !request.isTriggered() && (event.own || store.isOwn(request, announced));
         lastReport = NO_REPORT;
-        if (event.continued
+        if (announced
                 || request.action != Action.NEW
                 || request.isTriggered()
                 || !(own || dropCopy)
@@ -159,9 +168,23 @@ final class Executions {
         execution.locked = request.locked;
         firstTrade = 0;
         lastReport = send(event);
-        if (own || !request.isTracked()) {
+        // If this event is another order's end, only the row can tell a later piece that the order has been announced.
+        if (own || !request.isTracked() || event.clientOrderId != request.clientOrderId) {
             orders.putPlaced(request, state);
         }
+    }
+
+    /**
+     * For a later piece of a request. The earlier ones may only have ended other orders, and another gateway may have reported them, so
+     * the table must tell. A replace that comes in pieces has changed its order's price or quantity.
+     */
+    private boolean wasAnnounced(Report event, Request request) {
+        int row = orders.find(request.account, request.order(), pair);
+        if (row == NONE) {
+            return event.clientOrderId == request.order() && event.order != null && event.order.filled() > lotsOf(event);
+        }
+        OrderState known = orders.state(row);
+        return request.action == Action.NEW || (known.price() == request.price && known.total() == request.quantity);
     }
 
     /** Null for a plain order that has not traded, which is none of a trading session's. */
@@ -210,31 +233,31 @@ final class Executions {
         boolean takesName = !given.isEmpty() && (own || dropCopy || mayTakeLabel(account, id, given));
         String label = takesName ? given : state.label();
         String before = !renames ? "" : state.label().isEmpty() ? Long.toString(id) : state.label();
-        OrderState named = labelled(state, label);
+        OrderState renamed = labelled(state, label);
         boolean cancelled = event.outcome == Outcome.CANCELLED;
         boolean announces = cause != null && amends && !cancelled && !announced;
         if (cause != null && announces) {
-            announceReplace(event, cause, side, named, before);
+            announceReplace(event, cause, side, renamed, before);
         }
         long position = NO_REPORT;
         if (event.event == Event.FILL) {
-            startFill(event, side, named);
+            startFill(event, side, renamed);
             position = send(event);
         } else if (event.event == Event.DONE) {
             execution.locked = cause != null && cancelled ? cause.locked : 0;
-            reportEnd(event, side, named, cancelled ? before : "");
+            reportEnd(event, side, renamed, cancelled ? before : "");
             orders.removeOrder(account, id, event.pair);
             if (!dropCopy) {
                 store.ended.note(execution);
             }
         } else if (event.event == Event.TRIGGERED) {
-            execution.start(ExecTypeValues.Restated, account, id, event.pair, side, named).reason =
+            execution.start(ExecTypeValues.Restated, account, id, event.pair, side, renamed).reason =
                     Words.of(event.event);
             position = send(event);
         } else if (lastReport != NO_REPORT && event.event == Event.RESTING) {
             if (!announces && event.publicId != 0 && event.publicId != PublicIds.ofOrder(event.pairSeq)) {
                 // The report that has been stored has no room for an id of its own.
-                execution.start(ExecTypeValues.Restated, account, id, event.pair, side, named).reason =
+                execution.start(ExecTypeValues.Restated, account, id, event.pair, side, renamed).reason =
                         Words.of(event.event);
                 execution.keptPublicId = event.publicId;
                 lastReport = send(event);
@@ -246,7 +269,7 @@ final class Executions {
         if (changed
                 && (held || (dropCopy && (state.filled() > 0 || state.label().isEmpty())))) {
             // A replace does not give a plain order a label.
-            OrderState kept = state.label().isEmpty() ? state : named;
+            OrderState kept = state.label().isEmpty() ? state : renamed;
             orders.putOrder(account, id, event.pair, side, kept, firstTrade);
         }
         if (cause != null && position != NO_REPORT) {

@@ -17,6 +17,7 @@ import kestrel.protocol.Encoder;
 import kestrel.protocol.History;
 import kestrel.protocol.MalformedException;
 import kestrel.protocol.Request;
+import kestrel.protocol.Rulebook;
 import kestrel.protocol.client.Accounts;
 import kestrel.protocol.client.ReportCursor;
 import org.jspecify.annotations.Nullable;
@@ -177,8 +178,8 @@ final class MessageStore {
     }
 
     /** Whether one of the session's connections sent the request. */
-    boolean isOwn(Request accepted, boolean continued) {
-        boolean isNoted = accepted.action == Action.NEW && !continued && !predatesSentOrders;
+    boolean isOwn(Request accepted, boolean isAnnounced) {
+        boolean isNoted = accepted.action == Action.NEW && !isAnnounced && !predatesSentOrders;
         return (!isNoted || orders.isSent(accepted.account, accepted.clientOrderId))
                 && senders.mayHaveSent(accepted, isNoted, context.markets().listing());
     }
@@ -273,6 +274,7 @@ final class MessageStore {
     long send(Execution execution) {
         context.wake();
         execution.hasPublicId = context.hasPublicIds();
+        execution.namesAccount = execution.namesAccount && context.isActive(Rulebook.V0_8);
         write(execution, nextSeq++, nowMillis());
         return sessionStore.end() - 1;
     }

@@ -11,7 +11,6 @@ import java.util.List;
 import java.util.concurrent.TimeUnit;
 import kestrel.client.Report;
 import kestrel.protocol.OrderState;
-import kestrel.protocol.TextIds;
 import kestrel.protocol.funds.Fate;
 
 /**
@@ -160,7 +159,7 @@ final class Reversals {
                 reversal.clientOrderId,
                 reversal.pair,
                 requireNonNull(reversal.side),
-                state.label().isEmpty() ? Executions.labelled(state, TextIds.textOf(reversal.clientOrderId)) : state);
+                Executions.named(state, reversal.clientOrderId, order.isLabelKnown()));
         execution.status = order.status();
         execution.level = order.isLevel;
         execution.reason = "reversed"

@@ -25,6 +25,7 @@ final class ReversedOrder {
     private boolean isOpen;
     private boolean hasEnded;
     private boolean hasFill;
+    private boolean isLabelKnown;
 
     ReversedOrder(Report reversal) {
         this.reversal = reversal;
@@ -54,6 +55,11 @@ final class ReversedOrder {
         return hasFill;
     }
 
+    /** Whether the state has the order's label, if it has one. A level has none. */
+    boolean isLabelKnown() {
+        return isLevel || isLabelKnown;
+    }
+
     /** Releases before 0.6.0 kept none with a trade. */
     boolean hasTotals() {
         return requireNonNull(reversal.orderAtTrade).filled() != 0;
@@ -79,6 +85,7 @@ final class ReversedOrder {
         boolean isLater = !(isTrade && report.tradeSeq < reversal.tradeSeq) && report.order.filled() >= state.filled();
         if (isTheFill || (isLater && !hasEnded && report.firstTrade != 0 && report.firstTrade <= reversal.tradeSeq)) {
             state = report.order;
+            isLabelKnown = !report.reason.equals(Execution.MISSED);
             endIfFinal(report.status);
         }
     }
@@ -86,6 +93,7 @@ final class ReversedOrder {
     /** For the present state of what is known to be this order. */
     void follow(OrderState present) {
         state = present.label().isEmpty() ? Executions.labelled(present, state.label()) : present;
+        isLabelKnown = true;
         isOpen = true;
     }
 

@@ -269,7 +269,7 @@ final class Session implements SessionContext, Inbound.Listener {
 
     /** Release 0.6.0's gateways only closed the connection, and a client written for those may give up on a Logout that it does not know. */
     private boolean announcesStop() {
-        return thread.directory().venue().rulebook().includes(Rulebook.V0_7);
+        return isActive(Rulebook.V0_7);
     }
 
     void onDisconnected() {
@@ -350,6 +350,11 @@ final class Session implements SessionContext, Inbound.Listener {
     @Override
     public boolean hasPublicIds() {
         return thread.directory().hasPublicIds();
+    }
+
+    @Override
+    public boolean isActive(Rulebook rules) {
+        return thread.directory().venue().rulebook().includes(rules);
     }
 
     @Override

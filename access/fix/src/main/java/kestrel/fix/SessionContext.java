@@ -4,6 +4,7 @@ import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import kestrel.client.Markets;
+import kestrel.protocol.Rulebook;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,6 +38,9 @@ interface SessionContext {
 
     /** See {@link kestrel.apis.Directory#hasPublicIds}. */
     boolean hasPublicIds();
+
+    /** Whether the venue has these rules, so that no gateway of an earlier release can take the session over. */
+    boolean isActive(Rulebook rules);
 
     long nowMicros();
 

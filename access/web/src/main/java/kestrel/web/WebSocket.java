@@ -28,6 +28,7 @@ import io.netty.handler.codec.http.websocketx.WebSocketFrameAggregator;
 import io.netty.handler.codec.http.websocketx.WebSocketServerHandshaker13;
 import io.netty.util.ReferenceCountUtil;
 import java.io.IOException;
+import java.nio.channels.NotYetConnectedException;
 import java.util.List;
 import java.util.function.Function;
 import javax.net.ssl.SSLException;
@@ -146,6 +147,12 @@ final class WebSocket extends ChannelInboundHandlerAdapter implements ThreadCont
     /** When the gateway began to drain. Nothing that the peer has sent since is served. */
     private long stoppingNanos = NEVER;
 
+    /** A message has come since then, so the peer's close must not be confirmed. */
+    private boolean hasDropped;
+
+    /** When a write first failed. The peer has hung up, and what it delivered before that may still be unread. */
+    private long hungUpNanos = NEVER;
+
     private boolean closed;
 
     private WebSocket(ThreadContext thread, Login login, Channel channel, Footprint footprint) {
@@ -210,7 +217,8 @@ final class WebSocket extends ChannelInboundHandlerAdapter implements ThreadCont
         }
         var _ = new WebSocketServerHandshaker13(request.uri(), subprotocol, FRAMES).handshake(channel, upgrade);
         channel.pipeline().addLast(socket.new Fragments(), socket);
-        channel.config().setAutoRead(true);
+        // Otherwise a failed write would close the channel, and lose what is unread.
+        channel.config().setAutoClose(false).setAutoRead(true);
         socket.thread.watch(socket, channel);
         socket.attempt(() -> socket.stream = streams.apply(socket));
     }
@@ -255,11 +263,14 @@ final class WebSocket extends ChannelInboundHandlerAdapter implements ThreadCont
 
     /** For the stream to call when {@link Stream#hasServedAll} may have become true. */
     void confirmCloseIfServed() {
-        if (closing && stream != null && stream.hasServedAll() && end() && channel.isOpen()) {
-            sayGoodbye(new CloseWebSocketFrame(WebSocketCloseStatus.NORMAL_CLOSURE));
+        if (stream == null) {
+            return;
+        }
+        if (closing && !hasDropped) {
+            if (stream.hasServedAll() && end() && canWrite()) {
+                sayGoodbye(new CloseWebSocketFrame(WebSocketCloseStatus.NORMAL_CLOSURE));
+            }
         } else if (stoppingNanos != NEVER
-                && !closing
-                && stream != null
                 && (stream.hasServedAll() || thread.nanos() - stoppingNanos > Limits.STOPPING_NANOS)) {
             close(HttpError.stopping());
         }
@@ -311,7 +322,7 @@ final class WebSocket extends ChannelInboundHandlerAdapter implements ThreadCont
 
     void close(Throwable cause) {
         HttpError error = thread.explain(cause);
-        if (end() && channel.isOpen()) {
+        if (end() && canWrite()) {
             Json last = new Json()
                     .object()
                     .text("type", "closing")
@@ -342,8 +353,8 @@ final class WebSocket extends ChannelInboundHandlerAdapter implements ThreadCont
             if (nowNanos - heardNanos > Limits.UPGRADE_NANOS) {
                 close(noSession());
             }
-        } else if (closing) {
-            if (nowNanos - heardNanos > Limits.CLOSE_NANOS) {
+        } else if (closing || hungUpNanos != NEVER) {
+            if (nowNanos - Math.min(heardNanos, hungUpNanos) > Limits.CLOSE_NANOS) {
                 close(HttpError.unknown());
             }
         } else if (!channel.config().isAutoRead()) {
@@ -410,8 +421,10 @@ final class WebSocket extends ChannelInboundHandlerAdapter implements ThreadCont
 
     @Override
     public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
-        if (cause instanceof IOException || cause.getCause() instanceof SSLException) {
+        if (cause instanceof SSLException || cause.getCause() instanceof SSLException) {
             ApiServers.shut(channel);
+        } else if (cause instanceof IOException || cause instanceof NotYetConnectedException) {
+            onBrokenConnection();
         } else if (cause instanceof TooLongFrameException
                 || (cause instanceof CorruptedWebSocketFrameException corrupt
                         && corrupt.closeStatus().equals(WebSocketCloseStatus.MESSAGE_TOO_BIG))) {
@@ -419,6 +432,19 @@ final class WebSocket extends ChannelInboundHandlerAdapter implements ThreadCont
         } else {
             close(brokenFrame());
         }
+    }
+
+    /** Reading goes on, as there is room, and closes the channel at the input's end. A close frame may come before that. */
+    private void onBrokenConnection() {
+        if (closed) {
+            ApiServers.shut(channel);
+        } else {
+            hungUpNanos = Math.min(hungUpNanos, thread.nanos());
+        }
+    }
+
+    private boolean canWrite() {
+        return channel.isOpen() && hungUpNanos == NEVER;
     }
 
     static HttpError noSession() {
@@ -498,6 +524,8 @@ final class WebSocket extends ChannelInboundHandlerAdapter implements ThreadCont
             default -> {
                 if (stoppingNanos == NEVER) {
                     served.onMessage(frame.content());
+                } else {
+                    hasDropped = true;
                 }
             }
         }
@@ -526,7 +554,7 @@ final class WebSocket extends ChannelInboundHandlerAdapter implements ThreadCont
     }
 
     private void queue(WebSocketFrame frame) {
-        if (!channel.isOpen()) {
+        if (!canWrite()) {
             frame.release();
             return;
         }
@@ -563,6 +591,8 @@ final class WebSocket extends ChannelInboundHandlerAdapter implements ThreadCont
         footprint.outliveChannel(false);
         if (!channel.isOpen()) {
             thread.forget(this);
+        } else if (hungUpNanos != NEVER) {
+            ApiServers.shut(channel);
         }
         heardNanos = thread.nanos();
         release();

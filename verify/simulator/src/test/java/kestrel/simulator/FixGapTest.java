@@ -12,6 +12,7 @@ import kestrel.protocol.Protection;
 import kestrel.protocol.Request;
 import kestrel.protocol.RequestOptions;
 import kestrel.protocol.Side;
+import kestrel.protocol.TextIds;
 import kestrel.protocol.TimeInForce;
 import kestrel.protocol.funds.Call;
 import kestrel.protocol.operate.SetProtection;
@@ -40,6 +41,23 @@ class FixGapTest extends FixScene {
         fromDesk(new Request().replace(1, 2, 0, 1, 11, 10).with(RequestOptions.NONE.withOnce()));
         copy.expect("150=5");
         copy.expect("150=F|14=4|6=10");
+    }
+
+    @Test
+    void missedFillsAndTheirTradeCancelsHaveAClOrdIdThatCouldBeAHash() {
+        long number = TextIds.WIDE + 5;
+        ann.send(buy(Long.toString(number), 1, 1, 11)).send(quote(41, 1, 10)).settle();
+        ann.logOut();
+        fromDesk(new Request().limit(BOB, 1, 0, Side.SELL, TimeInForce.IOC, 10, 2));
+        outlastLogs();
+
+        assertThat(ann.logOn(1, "").settle())
+                .filteredOn(report -> ScriptedFirm.has(report, "150=F|58=missed"))
+                .extracting(report -> report.get(11))
+                .containsExactly(Long.toString(number), "41");
+        reverse(1);
+        reverse(2);
+        ann.expectOnly("150=H|11=" + number, "150=H|11=41");
     }
 
     @Test

@@ -59,6 +59,7 @@ public final class ReportReader {
     private boolean levelIsNext;
     private long nextRebate;
     private long keptId;
+    private long continuedLock;
 
     private @Nullable Detail detail;
     private @Nullable CascadeMark cascade;
@@ -87,7 +88,11 @@ public final class ReportReader {
                 codec.read(firstByte, in, request);
                 side = request.side;
                 pair = request.pair;
-                kind = request.number < 0 ? ReportRecord.CONTINUED : kind;
+                if (request.number < 0) {
+                    kind = ReportRecord.CONTINUED;
+                    request.locked = continuedLock;
+                    continuedLock = 0;
+                }
                 pairSeq = in.varint();
             }
             case CAUSE -> {
@@ -169,6 +174,7 @@ public final class ReportReader {
             case ReportRecord.REBATE_KIND -> nextRebate = blob.varint();
             case ReportRecord.CONDITIONS_KIND -> states.readConditionsOfNext(blob);
             case ReportRecord.KEPT_PLACE_KIND -> keptId = blob.signed();
+            case ReportRecord.CONTINUED_LOCK_KIND -> continuedLock = blob.varint();
             case ReportRecord.FIRM_DONE_KIND -> {
                 makerAccount = blob.varint();
                 makerOrder = blob.varint();

@@ -53,6 +53,9 @@ public enum ReportRecord {
     /** The {@link kestrel.protocol.Conditions} of the next state. */
     static final int CONDITIONS_KIND = 84;
 
+    /** What the request that this frame goes on with locked. Its earlier pieces may have had no event to report that with. */
+    static final int CONTINUED_LOCK_KIND = 85;
+
     /** The first byte of the entry's stamp, which comes before the records. */
     static final int STAMP = 6 << 2;
 

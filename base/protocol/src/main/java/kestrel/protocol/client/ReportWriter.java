@@ -62,6 +62,9 @@ public final class ReportWriter {
         if (kind == LaneRecord.RESTING && result.publicId != PublicIds.ofOrder(result.pairSeq)) {
             publicId(result.publicId);
         }
+        if (kind == LaneRecord.REQUEST && result.isContinued() && result.request.locked != 0) {
+            later(scratch.clear().u8(ReportRecord.CONTINUED_LOCK_KIND).varint(result.request.locked));
+        }
         // A state belongs to the very next record, so nothing may come between.
         OrderState state = result.states.requester;
         if (state != null && state.conditions().needOwnRecord() && result.request.action == Action.REMOVE) {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import kestrel.system.apis.WebClient.Socket;
@@ -39,6 +40,37 @@ class GatewayStopTest {
                             .required("orders")
                             .size())
                     .isEqualTo(ORDERS);
+        }
+    }
+
+    /** The paused shards keep the stream open into the drain. The cancel may come before that begins, within it, or too late. */
+    @Test
+    void aCloseIsNotConfirmedIfACancelBeforeItWasDropped() throws InterruptedException {
+        List<String> shards = List.of("matching-0", "matching-1");
+        try (TestVenue venue = new TestVenue(false);
+                WebClient web = venue.web(0, venue.folder().trader());
+                WebClient other = venue.web(1, venue.folder().trader())) {
+            long account = venue.newAccount();
+            String about = "'account':%d,'pair':'%s'".formatted(account, venue.newPair().name());
+            Socket stream = web.stream("accounts=" + account);
+            Socket idle = web.stream("accounts=none");
+            venue.cluster().processes().pause(shards);
+            stream.send("{'op':'new',%s,'client_order_id':1,'side':'buy','price':'1','quantity':'1'}".formatted(about));
+            stream.awaitReport("{'event':'accepted'}");
+
+            var stopped = CompletableFuture.runAsync(() -> venue.cluster().processes().stop(List.of("gateway-0")));
+            idle.next("closing");
+            stream.sendIfOpen("{'op':'cancel',%s,'client_order_id':2,'target_client_order_id':1}".formatted(about));
+            stream.sendCloseIfOpen();
+            venue.cluster().processes().resume(shards);
+            stopped.join();
+
+            boolean isConfirmed = stream.closeCode.exceptionally(_ -> 0).join() == 1000;
+            boolean rests = !other.get("/v1/orders?account=" + account)
+                    .is(200, "{}")
+                    .required("orders")
+                    .isEmpty();
+            assertThat(isConfirmed && rests).as("confirmed, with the order resting").isFalse();
         }
     }
 }

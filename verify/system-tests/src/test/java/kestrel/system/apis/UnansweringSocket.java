@@ -6,8 +6,12 @@ import java.io.BufferedInputStream;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.UncheckedIOException;
 import java.net.Socket;
 import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.regex.Pattern;
 import kestrel.cluster.Credential;
 
 /** A private stream that reads on and answers no ping, as one does whose own bytes no longer arrive. */
@@ -50,8 +54,32 @@ final class UnansweringSocket implements AutoCloseable {
 
     /** Sends a close frame, and ends its output without waiting for the answer. */
     void hangUp() throws IOException {
-        socket.getOutputStream().write(new byte[] {(byte) CLOSE, (byte) MASKED, 0, 0, 0, 0});
+        sendClose();
         socket.shutdownOutput();
+    }
+
+    /** Sends a close frame, and closes the socket once the gateway's host has all of it. Any answer then draws a reset. */
+    void leave() throws IOException, InterruptedException {
+        sendClose();
+        TestVenue.await(this::isAllDelivered);
+        close();
+    }
+
+    private void sendClose() throws IOException {
+        socket.getOutputStream().write(new byte[] {(byte) CLOSE, (byte) MASKED, 0, 0, 0, 0});
+    }
+
+    /** Linux lists each socket's two addresses, its state, and then the bytes that have not been acknowledged. */
+    private boolean isAllDelivered() {
+        Pattern drained = Pattern.compile(":%04X \\w+:%04X \\w+ 0+:".formatted(socket.getLocalPort(), socket.getPort()));
+        try {
+            Path withIpv6 = Path.of("/proc/net/tcp6");
+            String sockets = Files.readString(Path.of("/proc/net/tcp"))
+                    + (Files.exists(withIpv6) ? Files.readString(withIpv6) : "");
+            return drained.matcher(sockets).find();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 
     /** The bytes as they come, frames' headers included. */

@@ -145,6 +145,10 @@ final class WebClient implements AutoCloseable {
             connection.join().sendClose(WebSocket.NORMAL_CLOSURE, "").join();
         }
 
+        void sendCloseIfOpen() {
+            var _ = connection.join().sendClose(WebSocket.NORMAL_CLOSURE, "");
+        }
+
         void abort() {
             connection.join().abort();
         }

@@ -144,6 +144,24 @@ class WebTradingTest {
         }
     }
 
+    /** The gateway stops reading before the close frame. Whether a write then fails first is a race, so there are many clients. */
+    @Test
+    void andIfTheGatewaysAnswersMeetAClosedSocketBeforeItHasReadThatFrame() throws IOException, InterruptedException {
+        for (long id = 10_000; id <= 400_000; id += 10_000) {
+            post(maker, id, "sell", "10", "1", pair, "").is(200, "{}");
+            UnansweringSocket hasty = new UnansweringSocket(venue, venue.folder().trader());
+            for (long other = id + 1; other < id + 2000; other++) {
+                hasty.send(op("cancel", amend(other, 1, "")));
+            }
+            hasty.send(op("cancel", amend(id + 2000, id, "")));
+            hasty.leave();
+            TestVenue.await(() -> web.get("/v1/orders?account=" + maker)
+                    .is(200, "{}")
+                    .required("orders")
+                    .isEmpty());
+        }
+    }
+
     private String manyCancels() {
         return LongStream.rangeClosed(1, 400)
                 .mapToObj(id -> op("cancel", amend(1000 + id, id, "")))

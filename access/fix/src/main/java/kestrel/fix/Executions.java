@@ -181,7 +181,9 @@ final class Executions {
     private boolean wasAnnounced(Report event, Request request) {
         int row = orders.find(request.account, request.order(), pair);
         if (row == NONE) {
-            return event.clientOrderId == request.order() && event.order != null && event.order.filled() > lotsOf(event);
+            return event.clientOrderId == request.order()
+                    && event.order != null
+                    && event.order.filled() > lotsOf(event);
         }
         OrderState known = orders.state(row);
         return request.action == Action.NEW || (known.price() == request.price && known.total() == request.quantity);

@@ -9,18 +9,18 @@ import java.util.Map;
 import kestrel.client.Client;
 import kestrel.client.Report;
 import kestrel.protocol.Breaker;
-import kestrel.protocol.RequestOptions;
-import kestrel.protocol.SelfTrade;
-import kestrel.protocol.client.Accounts;
-import kestrel.simworld.Host;
-import org.junit.jupiter.api.Test;
 import kestrel.protocol.Protection;
 import kestrel.protocol.Request;
+import kestrel.protocol.RequestOptions;
+import kestrel.protocol.SelfTrade;
 import kestrel.protocol.Side;
 import kestrel.protocol.TimeInForce;
+import kestrel.protocol.client.Accounts;
 import kestrel.protocol.operate.SetAccounts;
 import kestrel.protocol.operate.SetProtection;
+import kestrel.simworld.Host;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -102,14 +102,16 @@ class FixPiecesTest extends FixScene {
     }
 
     private void place(InTheWay offer) {
-        long account =
-                switch (offer) {
-                    case OWN_ORDER, OWN_LEVEL -> 1;
-                    case FIRMS_ORDER, FIRMS_LEVEL -> 2;
-                    case STRANGERS_ORDER -> 6;
-                };
+        long account = switch (offer) {
+            case OWN_ORDER, OWN_LEVEL -> 1;
+            case FIRMS_ORDER, FIRMS_LEVEL -> 2;
+            case STRANGERS_ORDER -> 6;
+        };
         if (offer == InTheWay.OWN_LEVEL || offer == InTheWay.FIRMS_LEVEL) {
-            firm("MAKER").logOn(1, "").send(quote(1, account, 101).replace("|132=101|134=2", "|133=101|135=2")).settle();
+            firm("MAKER")
+                    .logOn(1, "")
+                    .send(quote(1, account, 101).replace("|132=101|134=2", "|133=101|135=2"))
+                    .settle();
         } else {
             fromDesk(new Request().limit(account, 1, 0, Side.SELL, TimeInForce.GTC, 101, 1));
         }

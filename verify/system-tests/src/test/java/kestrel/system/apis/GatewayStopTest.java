@@ -51,14 +51,16 @@ class GatewayStopTest {
                 WebClient web = venue.web(0, venue.folder().trader());
                 WebClient other = venue.web(1, venue.folder().trader())) {
             long account = venue.newAccount();
-            String about = "'account':%d,'pair':'%s'".formatted(account, venue.newPair().name());
+            String about = "'account':%d,'pair':'%s'"
+                    .formatted(account, venue.newPair().name());
             Socket stream = web.stream("accounts=" + account);
             Socket idle = web.stream("accounts=none");
             venue.cluster().processes().pause(shards);
             stream.send("{'op':'new',%s,'client_order_id':1,'side':'buy','price':'1','quantity':'1'}".formatted(about));
             stream.awaitReport("{'event':'accepted'}");
 
-            var stopped = CompletableFuture.runAsync(() -> venue.cluster().processes().stop(List.of("gateway-0")));
+            var stopped =
+                    CompletableFuture.runAsync(() -> venue.cluster().processes().stop(List.of("gateway-0")));
             idle.next("closing");
             stream.sendIfOpen("{'op':'cancel',%s,'client_order_id':2,'target_client_order_id':1}".formatted(about));
             stream.sendCloseIfOpen();
@@ -70,7 +72,9 @@ class GatewayStopTest {
                     .is(200, "{}")
                     .required("orders")
                     .isEmpty();
-            assertThat(isConfirmed && rests).as("confirmed, with the order resting").isFalse();
+            assertThat(isConfirmed && rests)
+                    .as("confirmed, with the order resting")
+                    .isFalse();
         }
     }
 }

@@ -71,7 +71,8 @@ final class UnansweringSocket implements AutoCloseable {
 
     /** Linux lists each socket's two addresses, its state, and then the bytes that have not been acknowledged. */
     private boolean isAllDelivered() {
-        Pattern drained = Pattern.compile(":%04X \\w+:%04X \\w+ 0+:".formatted(socket.getLocalPort(), socket.getPort()));
+        Pattern drained =
+                Pattern.compile(":%04X \\w+:%04X \\w+ 0+:".formatted(socket.getLocalPort(), socket.getPort()));
         try {
             Path withIpv6 = Path.of("/proc/net/tcp6");
             String sockets = Files.readString(Path.of("/proc/net/tcp"))

@@ -149,7 +149,8 @@ class WebTradingTest {
     void andIfTheGatewaysAnswersMeetAClosedSocketBeforeItHasReadThatFrame() throws IOException, InterruptedException {
         for (long id = 10_000; id <= 400_000; id += 10_000) {
             post(maker, id, "sell", "10", "1", pair, "").is(200, "{}");
-            UnansweringSocket hasty = new UnansweringSocket(venue, venue.folder().trader());
+            UnansweringSocket hasty =
+                    new UnansweringSocket(venue, venue.folder().trader());
             for (long other = id + 1; other < id + 2000; other++) {
                 hasty.send(op("cancel", amend(other, 1, "")));
             }

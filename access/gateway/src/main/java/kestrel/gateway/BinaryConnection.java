@@ -145,6 +145,11 @@ final class BinaryConnection implements Connection.Listener, Caller, ReportSink 
     }
 
     @Override
+    public void onCutOff() {
+        close(Closure.NOT_READY, "funds is short of disk, and has no room to queue this key's requests");
+    }
+
+    @Override
     public void onBackPressure(boolean paused) {
         if (connection != null) {
             connection.pauseReading(paused);

@@ -9,6 +9,9 @@ interface Caller {
 
     void onReattach(int partition);
 
+    /** Funds had no room for its messages, and takes no more, so it must close. That happens only to one that has sent many. */
+    default void onCutOff() {}
+
     /** Asks it to stop, or go on, forwarding. What it has already read is still taken. */
     void onBackPressure(boolean paused);
 }

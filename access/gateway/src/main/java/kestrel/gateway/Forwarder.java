@@ -338,7 +338,12 @@ final class Forwarder implements Backend.Listener {
         long connection = message.varint();
         Route route = routes.get(connection);
         if (connection == KeyHold.NO_CONNECTION) {
-            newHolds.add(holdOf(KeyHold.readKeyTag(message), partition));
+            long tag = KeyHold.readKeyTag(message);
+            if (!KeyHold.readIsClosing(message)) {
+                newHolds.add(holdOf(tag, partition));
+            } else if (routes.containsKey(tag)) {
+                routes.get(tag).caller.onCutOff();
+            }
         } else if (route != null && AccountReply.FillsAllowed.isNext(message)) {
             fills.start(route.keyId, (AccountReply.FillsAllowed) Reply.read(message), reply -> {
                 Encoder answer = new Encoder();

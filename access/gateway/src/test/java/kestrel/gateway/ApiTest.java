@@ -235,6 +235,17 @@ class ApiTest {
     }
 
     @Test
+    void aConnectionThatFundsCutsOffIsClosedAndItsClientGoesOn() {
+        Rig.User user = rig.connect(Rig.optionsFor(0));
+        rig.gatewayHost(0).post(() -> LongStream.rangeClosed(1, 10).forEach(rig.backends[0]::cutOff));
+        user.send(buy(1, 1, 0));
+
+        user.finish();
+        assertThat(user.client.reconnects()).isOne();
+        assertThat(rig.venue.accepted).hasSize(1);
+    }
+
+    @Test
     void aKeyThatFundsHoldsIsNotReadUntilTheHoldLapsesAndOthersAre() {
         Rig.User held = rig.connect(Rig.optionsFor(0));
         Rig.User other = rig.connect(new ClientOptions(List.of(Rig.ADDRESSES.getFirst()), "operator", "secret"));

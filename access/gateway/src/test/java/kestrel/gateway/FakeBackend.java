@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -78,6 +79,12 @@ final class FakeBackend implements Backend {
     }
 
     /** Loses the replies under way. */
+    void cutOff(long connection) {
+        Encoder closing = new Encoder();
+        KeyHold.writeClosing(connection, closing);
+        Objects.requireNonNull(listener).onReply(0, new Decoder().wrap(closing));
+    }
+
     void changeLeader() {
         origin = new Object();
         replies.clear();

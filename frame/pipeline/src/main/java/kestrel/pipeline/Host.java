@@ -215,7 +215,10 @@ public final class Host {
                 disk.freeBytes(),
                 disk.capacityBytes(),
                 tuning());
-        roomForRefusals = use.roomForRefusals();
+        roomForRefusals = use.roomForRefusals(sources.values().stream()
+                .map(source -> source.store().log())
+                .mapToLong(log -> log == null ? 0 : log.end() - log.start())
+                .sum());
         return use;
     }
 

@@ -90,6 +90,8 @@ final class FairQueue {
             Stream.generate(ArrayDeque<Message>::new).limit(Integer.SIZE).toList();
 
     private long spareBytes;
+    private long lastKey;
+    private long lastConnection;
     private final Envelope sender = new Envelope();
     private final RequestRun run = new RequestRun();
 
@@ -107,6 +109,8 @@ final class FairQueue {
         sender.read(message);
         Line key = all.part(sender.keyTag());
         Line connection = key.part(idOf(origin, sender.connection));
+        lastKey = key.id;
+        lastConnection = connection.id;
         connection.hasHungUp = Call.Hangup.isNext(message);
         early.onEnvelope(connection.id, copy.bytes, copy.length - message.remaining());
         weigh(copy, message, early);
@@ -114,6 +118,23 @@ final class FairQueue {
         connection.bytes += copy.weight;
         key.bytes += copy.weight;
         all.bytes += copy.weight;
+    }
+
+    /** The key of the message that was added last. */
+    long lastKey() {
+        return lastKey;
+    }
+
+    /** Likewise, as {@link #idOf} names it. */
+    long lastConnection() {
+        return lastConnection;
+    }
+
+    /** Whether a connection that is open has over {@code leastBytes} waiting, and its key over an equal part of {@code allBytes}. */
+    boolean isHeavy(long keyTag, long connection, long leastBytes, long allBytes) {
+        Line key = all.parts.get(keyTag);
+        Line line = key == null ? null : key.parts.get(connection);
+        return line != null && !line.hasHungUp && line.bytes > leastBytes && key.bytes > allBytes / all.parts.size();
     }
 
     private void weigh(Message copy, Decoder message, EarlyMessages early) {

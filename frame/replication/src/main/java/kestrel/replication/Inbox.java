@@ -5,6 +5,8 @@ import java.util.function.LongConsumer;
 import kestrel.platform.Agent;
 import kestrel.protocol.Decoder;
 import kestrel.protocol.Encoder;
+import kestrel.protocol.funds.Call;
+import kestrel.protocol.funds.Envelope;
 import kestrel.protocol.funds.KeyHold;
 import org.agrona.collections.LongHashSet;
 import org.jspecify.annotations.Nullable;
@@ -23,6 +25,9 @@ final class Inbox {
     /** The shares shrink as the queue approaches this. */
     static final long MAX_BYTES = 32 << 20;
 
+    /** Enough for a connection to attach, cancel and renew its timers, however much its key has waiting. */
+    private static final long UNCUT_BYTES = 1024;
+
     // A queue that stays this long for this time is a flood, and not a burst or the resends after a failover.
     static final long FLOOD_BYTES = 512 << 10;
     private static final long FLOOD_NANOS = 500_000_000;
@@ -34,6 +39,10 @@ final class Inbox {
     private final FairQueue behind = new FairQueue();
     private final EarlyMessages early = new EarlyMessages();
     private final LongHashSet takenOutOfTurn = new LongHashSet();
+    /** The connections whose messages are dropped until they close, as {@link FairQueue#idOf} names them. */
+    private final LongHashSet cutOff = new LongHashSet();
+
+    private final Envelope sender = new Envelope();
     private final MessageCosts costs = new MessageCosts();
     private final long backlogBytes;
     private long lastSerial;
@@ -105,6 +114,35 @@ final class Inbox {
         }
     }
 
+    /**
+     * Call it after each {@link #add} under a log quota, when nothing may be decided to make room. Holds come too late for a crowd, so
+     * a heavy sender loses what it has waiting and all that follows, as if its connection had broken, and that must then be closed.
+     */
+    void cutOffIfOverflowing(LongConsumer close) {
+        long key = behind.lastKey();
+        long connection = behind.lastConnection();
+        if (bytes() > MAX_BYTES && behind.isHeavy(key, connection, UNCUT_BYTES, MAX_BYTES)) {
+            while (behind.has(key, connection)) {
+                takeOf(key, connection);
+            }
+            cutOff.add(connection);
+            close.accept(connection);
+        }
+    }
+
+    void onOriginClosed(int closed) {
+        cutOff.removeIfLong(connection -> FairQueue.originOf(connection) == closed);
+    }
+
+    private boolean isCutOff(int from, Decoder received) {
+        sender.read(message.wrap(received.array(), received.offset(), received.remaining()));
+        long connection = FairQueue.idOf(from, sender.connection);
+        if (Call.Hangup.isNext(message)) {
+            cutOff.remove(connection);
+        }
+        return cutOff.contains(connection);
+    }
+
     void passTurn(long keyTag, long connection) {
         behind.passTurn(keyTag, connection);
     }
@@ -148,6 +186,9 @@ final class Inbox {
     /** Returns the part of the message that may go ahead of a backlog, if there is one. See {@link EarlyMessages}. */
     @Nullable
     Encoder add(int from, Decoder received) {
+        if (!cutOff.isEmpty() && isCutOff(from, received)) {
+            return null;
+        }
         lastSerial++;
         boolean waitsBehind = hasBacklog();
         int itsCost = costs.of(received);

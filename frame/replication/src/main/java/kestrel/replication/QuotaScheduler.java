@@ -2,11 +2,10 @@ package kestrel.replication;
 
 import kestrel.pipeline.health.DiskUse;
 import kestrel.protocol.Decoder;
-import kestrel.replication.consensus.Group;
-import kestrel.replication.consensus.ReplicatedLog;
+import kestrel.replication.watch.ClusterHealth;
 
 /**
- * Schedules a funds leader's requests while its disk is nearly full, so that no client can fill the log with refusals.
+ * Schedules a funds leader's requests while a disk that holds its log is nearly full, so that no client can fill that with refusals.
  * It takes messages from the {@link Inbox} in periodic <em>servings</em>, and decides each connection's apart, to
  * measure the bytes that they log and charge those to its {@link LogQuota}.
  */
@@ -24,8 +23,7 @@ final class QuotaScheduler {
         int runAlone(long nowNanos);
     }
 
-    private final Group group;
-    private final ReplicatedLog log;
+    private final ClusterHealth health;
     private final Inbox inbox;
     private final Rounds rounds;
     private final LogQuota quota = new LogQuota();
@@ -36,19 +34,15 @@ final class QuotaScheduler {
     private long lingersUntilNanos;
     private boolean holdsTimers;
 
-    QuotaScheduler(Group group, ReplicatedLog log, Inbox inbox, Rounds rounds) {
-        this.group = group;
-        this.log = log;
+    QuotaScheduler(ClusterHealth health, Inbox inbox, Rounds rounds) {
+        this.health = health;
         this.inbox = inbox;
         this.rounds = rounds;
     }
 
     /** Call it every turn. */
     void observe(long nowNanos) {
-        // A short log is not what fills the disk, and quotas would keep sessions from letting go of their session
-        // stores.
-        isOn = group.host.roomForRefusals() != DiskUse.AMPLE
-                && log.log.end() - log.log.start() >= group.host.diskBytes() / 4;
+        isOn = health.roomForRefusals() != DiskUse.AMPLE;
         lingersUntilNanos = isOn ? nowNanos + LogQuota.LONGEST_GAP_NANOS : lingersUntilNanos;
         holdsTimers = nowNanos < lingersUntilNanos;
         inbox.setUnderQuota(isOn);
@@ -65,7 +59,7 @@ final class QuotaScheduler {
 
     /** The caller then seals all of it together. */
     void serve(long nowNanos) {
-        quota.serve(nowNanos, group.host.roomForRefusals());
+        quota.serve(nowNanos, health.roomForRefusals());
         while (inbox.hasAnyAhead()) {
             rounds.add(inbox.take());
         }

@@ -88,6 +88,15 @@ final class Replies {
         sendHold(links.get(FairQueue.originOf(id)), FairQueue.connectionOf(id));
     }
 
+    /** Has its gateway close one that {@link FairQueue#idOf} names. */
+    void closeConnection(long id) {
+        Link link = links.get(FairQueue.originOf(id));
+        if (link != null) {
+            KeyHold.writeClosing(FairQueue.connectionOf(id), link.begin(MessageType.CLIENT_TRAFFIC));
+            link.send();
+        }
+    }
+
     private static void sendHold(@Nullable Link link, long tag) {
         if (link != null) {
             KeyHold.write(tag, link.begin(MessageType.CLIENT_TRAFFIC));

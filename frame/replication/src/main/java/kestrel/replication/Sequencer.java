@@ -104,7 +104,7 @@ final class Sequencer implements LogAuthor, QuotaScheduler.Rounds {
         inbox = new Inbox(group.host.tuning().get(Setting.CANCEL_BACKLOG_BYTES));
         feedback = new Feedback(group, wiring, feedbackPlan, state, log.lastStamp());
         seals = new SealPolicy(group, mandate, feedback);
-        quotas = new QuotaScheduler(group, log, inbox, this);
+        quotas = new QuotaScheduler(health, inbox, this);
         runner = new RoundRunner(
                 group.partition,
                 state,
@@ -136,6 +136,11 @@ final class Sequencer implements LogAuthor, QuotaScheduler.Rounds {
         if (early != null) {
             filling.early(origin, early);
         }
+        if (quotas.isOn()) {
+            // To decide them would log more than there is room for.
+            inbox.cutOffIfOverflowing(replies::closeConnection);
+            return;
+        }
         // While this runs nothing is read, which holds the gateways back.
         while (inbox.bytes() > Inbox.MAX_BYTES) {
             finishAllRounds();
@@ -148,6 +153,7 @@ final class Sequencer implements LogAuthor, QuotaScheduler.Rounds {
         Integer origin = replies.forget(link);
         if (origin != null) {
             filling.originClosed(origin);
+            inbox.onOriginClosed(origin);
         }
     }
 

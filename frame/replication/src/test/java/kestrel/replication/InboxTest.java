@@ -4,8 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Random;
+import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
@@ -198,6 +200,26 @@ class InboxTest {
         assertThat(shared.takeOf(firm, 1).remaining()).isEqualTo(hangup.size());
         assertThat(takeAll()).extracting(Sent::number).containsExactly(1L, 3L, 5L);
         assertThat(shared.takenUpTo()).isEqualTo(7);
+    }
+
+    @Test
+    void underAQuotaACrowdsConnectionsAreCutOffWholeAndNobodyElses() {
+        Set<Long> closed = new HashSet<>();
+        shared.setUnderQuota(true);
+        for (int number = 0; closed.size() < 100; number++) {
+            for (long connection = 10; connection < 300; connection++) {
+                add("crowd", connection, number);
+                shared.cutOffIfOverflowing(closed::add);
+                assertThat(shared.bytes()).isLessThanOrEqualTo(Inbox.MAX_BYTES);
+            }
+            add("other", 1, number);
+            shared.cutOffIfOverflowing(closed::add);
+        }
+
+        assertThat(closed).doesNotContain(FairQueue.idOf(0, 1));
+        assertThat(shared.connectionsOf(Envelope.keyTagOf("crowd")))
+                .hasSize(290 - closed.size())
+                .doesNotContain(closed.toArray(Long[]::new));
     }
 
     @Test

@@ -60,6 +60,7 @@ final class Services implements Agent {
 
     private final BatchLookups errands;
     private final Map<Link, Integer> healthSentOn = new HashMap<>();
+    private long roomForRefusals = DiskUse.AMPLE;
     private Health health = new Health(false, List.of(), List.of(), false, null);
     private boolean refusedForDisk;
     private MemoryUse memory = new MemoryUse(0, List.of());
@@ -250,7 +251,11 @@ final class Services implements Agent {
         host.setShortOfDisk(diskShort || low, refusedForDisk);
         MemoryUse used =
                 new MemoryUse(MemoryUse.heapBytes(host.platform(), tuning), twins == null ? List.of() : twins.sizes());
-        if (!now.equals(health) || !used.equals(memory)) {
+        // Rounded down to a power of two, so that a growing log makes few reports.
+        long room =
+                host.roomForRefusals() == DiskUse.AMPLE ? DiskUse.AMPLE : Long.highestOneBit(host.roomForRefusals());
+        if (!now.equals(health) || !used.equals(memory) || room != roomForRefusals) {
+            roomForRefusals = room;
             memory = used;
             health = now;
             healthSentOn.clear();
@@ -260,6 +265,7 @@ final class Services implements Agent {
                 Encoder message = link.begin(MessageType.HEALTH);
                 health.write(message);
                 memory.write(message);
+                message.varint(roomForRefusals);
                 link.send();
             }
         }

@@ -21,6 +21,17 @@ public final class KeyHold {
         out.varint(NO_CONNECTION).i64(keyTag);
     }
 
+    /** For a connection whose messages the leader has dropped, and drops from now on. A gateway of 0.7.0 only holds it. */
+    public static void writeClosing(long connection, Encoder out) {
+        write(connection, out);
+        out.flag(true);
+    }
+
+    /** After the tag. */
+    public static boolean readIsClosing(Decoder in) {
+        return in.hasRemaining() && in.flag();
+    }
+
     /** After the connection. */
     public static long readKeyTag(Decoder in) {
         return in.i64();

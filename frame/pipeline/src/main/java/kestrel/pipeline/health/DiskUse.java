@@ -35,12 +35,17 @@ public record DiskUse(
         return isPastItsShare(heldBytes - graceBytes, nextSnapshotBytes, tuning) || fillsDevice();
     }
 
-    /** {@link #AMPLE} until refusals have gone on for a while, and then what they may still take. The rest is for cancels. */
-    public long roomForRefusals() {
+    /**
+     * {@link #AMPLE} until refusals have gone on for a while, and then what they may still take. The rest is for cancels. The device
+     * counts whoever has filled it.
+     *
+     * @param logBytes a short log is not what fills the budget, and a quota would keep FIX sessions from letting go of what does
+     */
+    public long roomForRefusals(long logBytes) {
         long reserve = tuning.get(Setting.DISK_RESERVE_BYTES);
-        long inBudget = sixteenths(15) - heldBytes - nextSnapshotBytes;
-        long onDevice = fillsDevice() ? freeBytes - reserve / 4 : AMPLE;
-        boolean scarce = isShort() && (inBudget < sixteenths(2) || onDevice < reserve / 2);
+        long inBudget = isShort() && logBytes >= heldBytes / 4 ? sixteenths(15) - heldBytes - nextSnapshotBytes : AMPLE;
+        long onDevice = isDeviceLow() ? freeBytes - reserve / 4 : AMPLE;
+        boolean scarce = inBudget < sixteenths(2) || onDevice < reserve / 2;
         return scarce ? Math.max(0, Math.min(inBudget, onDevice)) : AMPLE;
     }
 

@@ -12,6 +12,7 @@ import java.util.TreeMap;
 import kestrel.pipeline.Host;
 import kestrel.pipeline.MaintenanceSchedule;
 import kestrel.pipeline.health.Degradation;
+import kestrel.pipeline.health.DiskUse;
 import kestrel.pipeline.health.Health;
 import kestrel.pipeline.health.MemoryUse;
 import kestrel.pipeline.mesh.Leaders;
@@ -36,6 +37,7 @@ public final class ClusterHealth {
     private final Map<String, Long> backAt = new HashMap<>();
     private final Map<String, Spell> spells = new HashMap<>();
     private final Map<String, Health> present = new TreeMap<>();
+    private final Map<String, Long> rooms = new HashMap<>();
     private final ClusterMemory memory = new ClusterMemory();
 
     private final BitSet live = new BitSet();
@@ -43,6 +45,7 @@ public final class ClusterHealth {
     private Heaps heaps = Heaps.UNKNOWN;
     private @Nullable Health own;
     private Optional<String> shortage = Optional.empty();
+    private long othersRoom = DiskUse.AMPLE;
     private boolean matchingStalled;
     /** Reports come in crowds, and each count goes through all processes, so it is made once a turn. */
     private boolean hasNews;
@@ -64,6 +67,8 @@ public final class ClusterHealth {
         host.mesh().on(MessageType.HEALTH, (from, message) -> {
             reports.put(from, Health.read(message));
             memory.onReport(from.peer(), MemoryUse.read(message));
+            // Release 0.7.0 does not say.
+            rooms.put(from.peer(), message.hasRemaining() ? message.varint() : DiskUse.AMPLE);
             hasNews = true;
         });
         host.mesh().onLinkChange(link -> {
@@ -140,6 +145,11 @@ public final class ClusterHealth {
         return shortage.isPresent();
     }
 
+    /** While orders are refused for want of room, the least {@link DiskUse#roomForRefusals} of the processes that store this partition's batches. */
+    public long roomForRefusals() {
+        return isShortOfDisk() ? Math.min(host.roomForRefusals(), othersRoom) : DiskUse.AMPLE;
+    }
+
     public void setOwn(Health health) {
         if (!health.equals(own)) {
             own = health;
@@ -179,6 +189,18 @@ public final class ClusterHealth {
             shortage = found;
             found.ifPresent(host.platform()::note);
         }
+        long inOrderLog = leastRoom(spec.members(ClusterSpec.ORDER));
+        othersRoom = Math.min(
+                leastRoom(spec.members(spec.process(host.mesh().self()).partition())),
+                // The order log has a copy of every partition's batches.
+                inOrderLog == DiskUse.AMPLE ? inOrderLog : inOrderLog / spec.partitions());
+    }
+
+    private long leastRoom(List<String> processes) {
+        return processes.stream()
+                .filter(present::containsKey)
+                .mapToLong(name -> rooms.getOrDefault(name, DiskUse.AMPLE))
+                .reduce(DiskUse.AMPLE, Math::min);
     }
 
     @SuppressWarnings("ReferenceEquality") // A change makes a new one, and comparing would cost more than a count.

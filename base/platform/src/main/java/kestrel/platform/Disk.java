@@ -39,6 +39,11 @@ public interface Disk {
         return list(folder);
     }
 
+    /** As {@link #listAfresh}, for a folder of folders. Its cost does not grow with the files within those. */
+    default List<String> listFoldersAfresh(String folder) {
+        return listAfresh(folder);
+    }
+
     /** Atomically replaces {@code to}, in the same folder. */
     void rename(String from, String to);
 

@@ -208,6 +208,11 @@ public final class Rules {
         return reach(Rulebook.V0_7);
     }
 
+    /** Funds keeps copies of the payout log's latest records, to mend its witness from. */
+    public boolean copyPayoutRecords() {
+        return reach(Rulebook.V0_8);
+    }
+
     private boolean reach(Rulebook rulebook) {
         return begun.get(0) >= rulebook.ordinal();
     }

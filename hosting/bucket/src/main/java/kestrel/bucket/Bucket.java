@@ -128,14 +128,19 @@ final class Bucket {
 
     /** The names of the objects under a folder that sort after {@code after}, which may be empty. */
     List<String> list(String folder, String after) {
-        return list(folder, after, (name, _) -> name);
+        return list(folder, after, false, (name, _) -> name);
+    }
+
+    /** As {@link #list}, but the server may give one name, which ends in a slash, for all the objects of an inner folder. */
+    List<String> listShallow(String folder) {
+        return list(folder, "", true, (name, _) -> name);
     }
 
     List<Map.Entry<String, Long>> sizes(String folder) {
-        return list(folder, "", (name, object) -> Map.entry(name, Long.valueOf(object.content("Size"))));
+        return list(folder, "", false, (name, object) -> Map.entry(name, Long.valueOf(object.content("Size"))));
     }
 
-    private <T> List<T> list(String folder, String after, BiFunction<String, XmlElement, T> describe) {
+    private <T> List<T> list(String folder, String after, boolean isShallow, BiFunction<String, XmlElement, T> describe) {
         String start = key(folder.isEmpty() ? "" : folder + "/");
         List<T> objects = new ArrayList<>();
         // A page may be empty without being the last, so only the server's token can say where the next one starts.
@@ -144,10 +149,13 @@ final class Bucket {
         do {
             String last = token;
             token = repeat("list", folder, () -> {
-                XmlElement page = listPage(start, after, last);
+                XmlElement page = listPage(start, after, isShallow, last);
                 page.childrenWithName("Contents")
                         .forEach(object ->
                                 objects.add(describe.apply(object.content("Key").substring(start.length()), object)));
+                page.childrenWithName("CommonPrefixes")
+                        .forEach(inner ->
+                                objects.add(describe.apply(inner.content("Prefix").substring(start.length()), inner)));
                 boolean more = page.content("IsTruncated").equals("true");
                 String next = more ? page.content("NextContinuationToken") : "";
                 if (more && (next.isEmpty() || !tokens.add(next))) {
@@ -159,8 +167,11 @@ final class Bucket {
         return objects;
     }
 
-    private XmlElement listPage(String start, String after, String token) throws IOException {
+    private XmlElement listPage(String start, String after, boolean isShallow, String token) throws IOException {
         Request request = client.path(spec.bucket()).query("list-type", "2").query("prefix", start);
+        if (isShallow) {
+            request.query("delimiter", "/");
+        }
         if (!token.isEmpty()) {
             request.query("continuation-token", token);
         } else if (!after.isEmpty()) {

@@ -82,7 +82,16 @@ public final class BucketDisk implements Disk {
         } else {
             listing.names.addAll(bucket().list(folder, listing.names.last()));
         }
-        return listing.names.stream()
+        return topNames(listing.names);
+    }
+
+    @Override
+    public List<String> listFoldersAfresh(String folder) {
+        return topNames(new TreeSet<>(bucket().listShallow(folder)));
+    }
+
+    private static List<String> topNames(NavigableSet<String> paths) {
+        return paths.stream()
                 .map(name -> name.contains("/") ? name.substring(0, name.indexOf('/')) : name)
                 .distinct()
                 .toList();

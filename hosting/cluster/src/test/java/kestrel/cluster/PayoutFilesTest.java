@@ -1,5 +1,13 @@
 package kestrel.cluster;
 
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import kestrel.protocol.payout.Upkeep;
+import kestrel.platform.Disk;
+import java.util.Objects;
+import java.util.ArrayList;
+import java.lang.reflect.Proxy;
+import java.io.UncheckedIOException;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -83,8 +91,88 @@ class PayoutFilesTest {
         PayoutCursor moved = end(start, run(start, new Moved("b")));
         assertThat(run(moved, paid(0, 1)).trouble()).isEmpty();
 
-        assertThat(contents(run(start, paid(1, 1)))).containsExactly(new Moved("b"), paid(0, 1));
+        assertThat(contents(run(start, paid(1, 1)))).containsExactly(new Moved("b"));
+        assertThat(contents(run(moved, paid(1, 1)))).containsExactly(paid(0, 1), paid(1, 1));
         assertThat(run(new PayoutCursor("b", 0, 0), new Claim(0, 5)).trouble()).contains("name an empty place");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"3, 3", "3, 4", "3, 999", "998, 1001", "3, 2500"})
+    void nothingIsWrittenIntoAHoleAndTheReaderIsToldWhatIsMissing(int first, int last) throws IOException {
+        List<PayoutRecord> log = write(last + 2);
+        lose(first, last);
+        PayoutCursor before = after(log, first - 1);
+
+        for (Content append : new Content[] {null, new Claim(7, 2), new Moved("b"), paid(1, 1)}) {
+            assertThat(files.run(new WitnessRequest(before, append), 0).trouble())
+                    .contains("is damaged", "/" + first + ".record", "/" + last + ".record");
+        }
+        assertThat(fileOf(first)).doesNotExist();
+    }
+
+    @Test
+    void aWriterThatHasBeenAtTheEndStillLooksBeyondAFreeNumber() throws IOException {
+        List<PayoutRecord> log = write(1000);
+        lose(999, 999);
+
+        assertThat(files.run(new WitnessRequest(after(log, 998), paid(1, 1), true, null), 0)
+                        .trouble())
+                .contains("is damaged");
+    }
+
+    @Test
+    void upkeepFindsHolesInEveryFolderAndPutsCopiesBack() throws IOException {
+        List<PayoutRecord> log = write(2003);
+        lose(7, 7);
+        lose(2001, 2001);
+        Files.write(fileOf(2002), new byte[40]);
+        PayoutCursor end = after(log, 2003);
+        assertThat(run(end, new Moved("b")).trouble()).contains("is damaged", "2001.record");
+
+        assertThat(keep(end, List.of(), 0).lacked()).containsExactly(2001L);
+        assertThat(keep(end, List.of(), 1999).goesOnAt()).isEqualTo(999);
+        assertThat(keep(end, log.subList(2000, 2002), 999).lacked()).containsExactly(7L);
+        assertThat(keep(end, List.of(log.get(6)), 999).lacked()).isEmpty();
+        for (int number : new int[] {7, 2001, 2002}) {
+            assertThat(fileOf(number)).hasBinaryContent(log.get(number - 1).bytes());
+        }
+    }
+
+    @Test
+    void anOlderCopyIsNotMendedIntoASecondWitness() throws IOException {
+        List<PayoutRecord> log = write(5);
+        lose(4, 5);
+
+        Report report = files.run(new WitnessRequest(after(log, 5), null, true, new Upkeep(log, 1, 0)), 0);
+
+        assertThat(report.trouble()).contains("lacks");
+        assertThat(fileOf(4)).doesNotExist();
+    }
+
+    @Test
+    void whatCameBeforeAMoveIsNoHole() {
+        PayoutCursor start = begin("a");
+        PayoutCursor moved = end(start, run(start, new Moved("b")));
+
+        assertThat(keep(moved, List.of(), 0)).isEqualTo(new Upkeep.Findings(List.of(), 0, List.of()));
+    }
+
+    @Test
+    void anUploadThatFailsLeavesNoDraft() {
+        PayoutCursor start = begin("a");
+        Disk folder = new FolderDisk(root.resolve("a"));
+        Disk refusing = (Disk) Proxy.newProxyInstance(
+                Disk.class.getClassLoader(), new Class<?>[] {Disk.class}, (_, method, arguments) -> {
+                    if (method.getName().equals("renameIfAbsent")) {
+                        throw new UncheckedIOException("over quota", new IOException());
+                    }
+                    return method.invoke(folder, arguments);
+                });
+
+        Report report = new PayoutFiles(_ -> refusing, 1).run(new WitnessRequest(start, paid(0, 1)), 0);
+
+        assertThat(report.trouble()).isEqualTo("over quota");
+        assertThat(folder.list(LOG)).containsExactly("1.record");
     }
 
     @Test
@@ -96,6 +184,37 @@ class PayoutFilesTest {
         PayoutCursor start = begin("a");
 
         assertThat(contents(run(start, paid(0, 1)))).containsExactly(paid(0, 1));
+    }
+
+    /** Makes a log of so many records in place "a", without a sync for each. */
+    private List<PayoutRecord> write(int count) throws IOException {
+        List<PayoutRecord> log = new ArrayList<>();
+        for (int number = 1; number <= count; number++) {
+            log.add(number == 1 ? PayoutRecord.of(1, 0, new Claim(0, 1)) : after(log, number - 1).next(paid(0, number)));
+            Files.createDirectories(fileOf(number).getParent());
+            Files.write(fileOf(number), log.getLast().bytes());
+        }
+        return log;
+    }
+
+    private void lose(int first, int last) throws IOException {
+        for (int number = first; number <= last; number++) {
+            Files.delete(fileOf(number));
+        }
+    }
+
+    private Path fileOf(int number) {
+        return root.resolve("a/" + LOG).resolveSibling(number / 1000 + "/" + number + ".record");
+    }
+
+    private static PayoutCursor after(List<PayoutRecord> log, int number) {
+        return new PayoutCursor("a", number, log.get(number - 1).hash());
+    }
+
+    private Upkeep.Findings keep(PayoutCursor from, List<PayoutRecord> copies, long olderNumber) {
+        Upkeep upkeep = new Upkeep(copies, 1, olderNumber);
+        return Objects.requireNonNull(
+                files.run(new WitnessRequest(from, null, true, upkeep), 0).findings());
     }
 
     private PayoutCursor begin(String place) {

@@ -157,7 +157,7 @@ public final class FundsState {
         freezes = new Freezes(memory);
         reopening = new Reopening(memory);
         phases = new PairPhases(memory.addedIn(Rulebook.V0_6));
-        payouts = new PayoutState(memory);
+        payouts = new PayoutState(memory, rules);
         restrictions = new Restrictions(retiredKeys, clearings, phases, payouts);
         tracked = new TrackedOrders(memory, orders, rules);
         partFills = new PartFills(memory);

@@ -36,7 +36,7 @@ final class FakeWitness {
             log(cursor.place()).put(appended.number(), appended);
             records.add(appended);
         }
-        return new Report(records, true, "");
+        return new Report(records, true);
     }
 
     List<Payout> payouts(String place) {

@@ -1,5 +1,6 @@
 package kestrel.replication.payout;
 
+import kestrel.protocol.payout.Upkeep;
 import java.util.ArrayDeque;
 import java.util.Map;
 import java.util.Objects;
@@ -46,6 +47,7 @@ public final class WitnessCourier {
     private @Nullable Report report;
     private long recordedCount;
     private String trouble = "";
+    private String lastFinding = "";
     private @Nullable WitnessRequest last;
 
     public WitnessCourier(Mesh mesh, SiteSpec site) {
@@ -161,10 +163,22 @@ public final class WitnessCourier {
             // Its key may have been changed.
             buckets.clear();
         }
+        Upkeep.Findings findings = done.findings();
+        if (findings != null) {
+            findings.notes().forEach(this::noteOnce);
+        }
         for (PayoutRecord record : done.records()) {
             if (record.content() instanceof PayoutRecord.Claim(long history, long epoch)) {
                 platform.note("history " + history + " has claimed the payout log, with epoch " + epoch);
             }
+        }
+    }
+
+    /** Each round of upkeep finds the same lasting damage again. */
+    private void noteOnce(String note) {
+        if (!note.equals(lastFinding)) {
+            lastFinding = note;
+            platform.note(note);
         }
     }
 

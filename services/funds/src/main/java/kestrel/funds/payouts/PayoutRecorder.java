@@ -1,5 +1,7 @@
 package kestrel.funds.payouts;
 
+import kestrel.protocol.payout.PayoutCursor;
+import kestrel.protocol.payout.Upkeep;
 import java.util.Objects;
 import java.util.function.Consumer;
 import kestrel.funds.FundsState;
@@ -36,6 +38,7 @@ public final class PayoutRecorder {
     private final Recorder recorder;
     private final Waiters waiters;
     private final Consumer<Venue> configure;
+    private final UpkeepPlan upkeep;
     private @Nullable Running running;
     private @Nullable Running wanted;
     private long firstHash;
@@ -54,6 +57,7 @@ public final class PayoutRecorder {
         this.recorder = recorder;
         this.waiters = waiters;
         this.configure = configure;
+        upkeep = new UpkeepPlan(payouts.copies);
     }
 
     /** Why no withdrawal may be decided now, or null. {@link Reason#RESULTS_PENDING} is worth a short wait. */
@@ -120,6 +124,11 @@ public final class PayoutRecorder {
                     recorder.readPayouts(record);
                 }
             }
+            Upkeep asked = ended.errand.upkeep();
+            Upkeep.Findings findings = report.findings();
+            if (asked != null && findings != null) {
+                upkeep.onFindings(asked, findings);
+            }
             isAtEnd = report.isAtEnd();
             hasReachedEnd |= isAtEnd;
             trouble = "";
@@ -165,13 +174,17 @@ public final class PayoutRecorder {
             Paid paid = new Paid(
                     venue.listing().history(),
                     payouts.unrecorded().stream().limit(count).toList());
-            return new Running(new WitnessRequest(payouts.cursor(), paid), null);
+            return routine(paid);
         }
         // The first partition has claimed, and this one's orders wait until it has read that far.
         boolean isBehindClaim = payouts.lastClaim().epoch() < venue.witness().epoch();
-        return !isAtEnd || isBehindClaim || waiters.now() >= readAt
-                ? new Running(new WitnessRequest(payouts.cursor(), null), null)
-                : null;
+        return !isAtEnd || isBehindClaim || waiters.now() >= readAt ? routine(null) : null;
+    }
+
+    private Running routine(@Nullable Paid append) {
+        PayoutCursor from = payouts.cursor();
+        boolean hasSeenEnd = hasReachedEnd && !payouts.lacksClaim();
+        return new Running(new WitnessRequest(from, append, hasSeenEnd, upkeep.next(from.number(), waiters.now())), null);
     }
 
     private void followLastClaim() {

@@ -1,5 +1,6 @@
 package kestrel.funds.payouts;
 
+import kestrel.state.Rules;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
@@ -38,7 +39,10 @@ public final class PayoutState {
     /** Both halves of a split keep all of them, and whichever is first records them. */
     private final UnrecordedPayouts unrecorded;
 
+    final RecordCopies copies;
+
     private final Memory memory;
+    private final Rules rules;
 
     private PayoutCursor cursor = PayoutCursor.NONE;
     private Claim lastClaim = NO_CLAIM;
@@ -50,8 +54,10 @@ public final class PayoutState {
     private long history;
     private boolean hasWitness;
 
-    public PayoutState(Memory memory) {
+    public PayoutState(Memory memory, Rules rules) {
         this.memory = memory;
+        this.rules = rules;
+        copies = new RecordCopies(memory);
         owed = new OwedPayouts(memory);
         unrecorded = new UnrecordedPayouts(memory);
     }
@@ -152,6 +158,9 @@ public final class PayoutState {
                     onOwed.accept(payout.account());
                 });
             }
+        }
+        if (rules.copyPayoutRecords()) {
+            copies.add(record);
         }
         cursor = cursor.after(record);
     }

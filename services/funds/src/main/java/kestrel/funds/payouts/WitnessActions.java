@@ -114,7 +114,8 @@ public final class WitnessActions {
         Declined.unless(
                 recorder.trouble().isEmpty(),
                 "the witness cannot be used: " + recorder.trouble()
-                        + ". Bring it back or, if it is lost, run kestrel venue witness NEW --force");
+                        + ". Bring it back, or have a venue that has read a missing record run, which puts that back."
+                        + " If it is lost, run kestrel venue witness NEW --force");
     }
 
     private void send(Operation action, PayoutCursor from, PayoutRecord.@Nullable Content append) {

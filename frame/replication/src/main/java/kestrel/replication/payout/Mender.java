@@ -7,7 +7,6 @@ import kestrel.protocol.MalformedException;
 import kestrel.protocol.payout.PayoutCursor;
 import kestrel.protocol.payout.PayoutRecord;
 import kestrel.protocol.payout.Upkeep;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Finds the records up to a cursor that the witness has lost, and puts funds' copies back.
@@ -72,7 +71,7 @@ record Mender(RecordFiles files, PayoutCursor cursor) {
         long bottom = RecordFiles.firstInFolderOf(top);
         for (long number = top; number >= bottom; number--) {
             if (!files.has(number)) {
-                if (number < cursor.number() && isMove(files.find(number + 1))) {
+                if (number < cursor.number() && isMove(number + 1)) {
                     return 0;
                 }
                 lacked.add(number);
@@ -81,7 +80,12 @@ record Mender(RecordFiles files, PayoutCursor cursor) {
         return bottom - 1;
     }
 
-    private static boolean isMove(@Nullable PayoutRecord record) {
-        return record != null && record.content() instanceof PayoutRecord.Moved;
+    private boolean isMove(long number) {
+        try {
+            PayoutRecord record = files.find(number);
+            return record != null && record.content() instanceof PayoutRecord.Moved;
+        } catch (MalformedException _) {
+            return false;
+        }
     }
 }

@@ -1,5 +1,6 @@
 package kestrel.replication.payout;
 
+import kestrel.protocol.MalformedException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.Arrays;
@@ -62,6 +63,8 @@ final class RecordFiles {
         try (DiskFile file = disk.open(pathOf(number))) {
             byte[] bytes = new byte[(int) Math.min(file.size(), MAX_RECORD_BYTES)];
             return PayoutRecord.read(Arrays.copyOf(bytes, file.read(0, bytes, 0, bytes.length)));
+        } catch (MalformedException e) {
+            throw new MalformedException(pathOf(number) + " in " + place + ": " + e.getMessage());
         }
     }
 

@@ -19,8 +19,13 @@ public final class TransferBatch {
      * @param failures rows that moved nothing, by index in the batch; they are the same on every rerun
      * @param epoch the venue's, or zero if it has no witness. Pay on no answer with a lower one than you have seen
      * @param drill whether the venue is a rehearsal, whose withdrawals nobody may pay
+     * @param isOnlyBooked whether an operator has booked the batch by hand after a restore. Custody had paid it, and must not again
      */
-    public record Result(long repeated, List<Reply.Transferred.Failure> failures, long epoch, boolean drill) {}
+    public record Result(long repeated, List<Reply.Transferred.Failure> failures, long epoch, boolean drill, boolean isOnlyBooked) {
+        public Result(long repeated, List<Reply.Transferred.Failure> failures, long epoch, boolean drill) {
+            this(repeated, failures, epoch, drill, false);
+        }
+    }
 
     private static final int HASHED_AT_ONCE_BYTES = 16 * 1024;
 

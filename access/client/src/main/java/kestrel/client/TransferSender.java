@@ -33,6 +33,7 @@ final class TransferSender {
     private long decided;
     private long repeated;
     private int chunksWithRows;
+    private boolean isOnlyBooked;
 
     /** With a {@code session} other than zero, no row is applied once another client has taken that over. */
     TransferSender(Calls calls, Supplier<Listing> listings, TransferBatch batch, long session, LongConsumer progress) {
@@ -66,7 +67,7 @@ final class TransferSender {
                 ? CompletableFuture.completedFuture(all)
                 : Calls.afterEffect(new TransferSender(calls, listings, batch, session, progress).send())
                         .thenApply(again -> new TransferBatch.Result(
-                                all.repeated(), again.failures(), again.epoch(), again.drill())));
+                                all.repeated(), again.failures(), again.epoch(), again.drill(), again.isOnlyBooked())));
     }
 
     private void sendChunk() {
@@ -120,6 +121,7 @@ final class TransferSender {
 
     private void onChunkDecided(Reply.Transferred last) {
         inFlight--;
+        isOnlyBooked |= last.isOnlyBooked();
         while (!result.isDone() && nextIndex < batch.rows.size() && inFlight < Call.Transfers.MAX_IN_FLIGHT / 2) {
             sendChunk();
         }
@@ -136,7 +138,7 @@ final class TransferSender {
             sendChunk();
         } else {
             failures.sort(Comparator.comparingLong(Reply.Transferred.Failure::row));
-            result.complete(new TransferBatch.Result(repeated, List.copyOf(failures), last.epoch(), last.drill()));
+            result.complete(new TransferBatch.Result(repeated, List.copyOf(failures), last.epoch(), last.drill(), isOnlyBooked));
         }
     }
 }

@@ -62,6 +62,9 @@ final class Custody {
                         out.number("account", account).text("asset", asset.name());
                         out.amount("amount", units, markets.unitSize(asset.id()));
                         out.flag("repeated", result.repeated() > 0);
+                        if (result.isOnlyBooked()) {
+                            out.flag("booked_only", true);
+                        }
                         Epochs.write(result.epoch(), result.drill(), out);
                     };
                 });

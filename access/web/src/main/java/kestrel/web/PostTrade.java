@@ -81,6 +81,9 @@ final class PostTrade implements Calls.Body {
                 if (record.transfer.rebooked) {
                     out.flag("rebooked", true);
                 }
+                if (record.transfer.isOnlyBooked()) {
+                    out.flag("booked_only", true);
+                }
                 out.endObject();
             } else if (reversal != null
                     && (sees(reversal.base().payer()) || sees(reversal.base().receiver()))) {

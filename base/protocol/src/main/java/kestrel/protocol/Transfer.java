@@ -14,7 +14,7 @@ public final class Transfer {
     /** The id of the key that sent it. Empty if it was made before the rules of release 0.7.0. */
     public String keyId = "";
 
-    /** Null if it was made before the rules of release 0.7.0. */
+    /** Null if it was made before the rules of release 0.7.0, or {@link #isOnlyBooked}. */
     public @Nullable TransferId id;
 
     /** Whether it is a withdrawal that nobody may pay until the witness has it. */
@@ -22,6 +22,11 @@ public final class Transfer {
 
     /** Whether it is a withdrawal that an earlier history made, and that a restore had undone. */
     public boolean rebooked;
+
+    /** Whether an operator booked it by hand after a restore. Custody has paid it under an id that is lost, so it has none here. */
+    public boolean isOnlyBooked() {
+        return rebooked && id == null;
+    }
 
     public Transfer set(long account, int asset, long units) {
         this.account = account;

@@ -208,6 +208,16 @@ public final class Rules {
         return reach(Rulebook.V0_7);
     }
 
+    /** The payout log has the transfers that failed too, and a restored venue fails them again. */
+    public boolean recordFailedRows() {
+        return reach(Rulebook.V0_8);
+    }
+
+    /** A withdrawal that an operator books by hand after a restore is marked, and has no id that custody would pay. */
+    public boolean markBookings() {
+        return reach(Rulebook.V0_8);
+    }
+
     /** Funds keeps copies of the payout log's latest records, to mend its witness from. */
     public boolean copyPayoutRecords() {
         return reach(Rulebook.V0_8);

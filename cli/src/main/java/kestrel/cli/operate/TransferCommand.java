@@ -1,5 +1,6 @@
 package kestrel.cli.operate;
 
+import kestrel.protocol.Reason;
 import java.nio.file.Path;
 import java.util.List;
 import kestrel.cli.input.TransferFile;
@@ -95,14 +96,24 @@ public abstract class TransferCommand implements Runnable {
     private void report(TransferFile rows, TransferBatch.Result result) {
         List<Reply.Transferred.Failure> failures = result.failures();
         System.out.printf(
-                "batch %s: %d of %d %s applied%s%n",
+                "batch %s: %d of %d %s %s%s%n",
                 batch,
                 rows.size() - failures.size(),
                 rows.size(),
                 withdrawing ? "withdrawals" : "deposits",
+                result.isOnlyBooked() ? "booked only, so custody is not told to pay them" : "applied",
                 result.repeated() == 0 ? "" : "; an earlier run had decided " + result.repeated());
         failures.forEach(failure -> Progress.say("%s: line %d: %s"
                 .formatted(file, rows.line(Math.toIntExact(failure.row())), Words.of(failure.reason()))));
+        long inDoubt = failures.stream()
+                .filter(failure -> failure.reason() == Reason.TOO_OLD)
+                .count();
+        if (inDoubt > 0) {
+            throw new CommandException(("%d of %d rows moved nothing. A restore has undone the batch's first run, and %d of them"
+                            + " (too_old) may have failed then, and been paid under another batch id since."
+                            + " Look for each in kestrel ledger before you retry it under a new one")
+                    .formatted(failures.size(), rows.size(), inDoubt));
+        }
         if (!failures.isEmpty()) {
             throw new CommandException("%d of %d rows moved nothing, the first for %s; retry those under a new batch id"
                     .formatted(

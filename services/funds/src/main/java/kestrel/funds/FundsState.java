@@ -355,6 +355,9 @@ public final class FundsState {
             if (rules.noteRestores()) {
                 reopening.follow(venue, next);
             }
+            if (rules.markBookings()) {
+                reopening.followWitness(venue, next);
+            }
         }
         payouts.follow(venue, next);
         boolean grown = listing != null && next.ownership().partitions() > listing.partitions();

@@ -39,6 +39,12 @@ final class FakeWitness {
         return new Report(records, true);
     }
 
+    /** As another venue would. */
+    void append(String place, PayoutRecord.Content content) {
+        PayoutRecord last = log(place).lastEntry().getValue();
+        log(place).put(last.number() + 1, PayoutRecord.of(last.number() + 1, last.hash(), content));
+    }
+
     List<Payout> payouts(String place) {
         return log(place).values().stream()
                 .flatMap(record ->

@@ -402,7 +402,7 @@ class OperatorTest extends Story {
 
         assertThat(bank.ask(new Call.Transfers(1, "new", "hash", 0, List.of(out))))
                 .isEqualTo(halted);
-        assertThat(transfer("undone", out)).isEqualTo(new Reply.Transferred(1, 1, 0, List.of()));
+        assertThat(transfer("undone", out)).isEqualTo(new Reply.Transferred(1, 1, 0, List.of(), 0, false, true));
 
         operate(new SetHalted(false));
         operate(new SetHalted(true));

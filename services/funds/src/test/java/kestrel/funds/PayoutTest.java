@@ -1,5 +1,9 @@
 package kestrel.funds;
 
+import kestrel.protocol.operate.RetireBatch.Digest;
+import kestrel.protocol.payout.PayoutRecord.Paid;
+import kestrel.protocol.TransferId;
+import java.util.Arrays;
 import static kestrel.funds.FakeVenue.BTC_USD;
 import static kestrel.funds.FakeVenue.USD;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -295,11 +299,127 @@ class PayoutTest {
         assertThat(restored.rebook().booked()).isEqualTo(1);
     }
 
+    @Test
+    void aRerunAfterARestoreFailsTheRowsThatFailedAndGoesOnWithTheRest() {
+        Site old = new Site().witnessed();
+        Site restored = new Site().witnessed().restoredAs(7);
+        Row[] file = {OUT, new Row(ANN, USD, -1), OUT, new Row(ANN, USD, -2)};
+        old.answers(Story.buy(1, BTC_USD, 500, 1));
+        Reply.Transferred first = (Reply.Transferred) old.pay("file", Arrays.copyOf(file, 3));
+        assertThat(first.failures()).map(Reply.Transferred.Failure::row).containsExactly(0L, 2L);
+        assertThat(old.pay("single", OUT)).isEqualTo(failed(0, 1, Reason.INSUFFICIENT_FUNDS));
+
+        assertThat(restored.operate(new SetHalted(false))).isEmpty();
+        restored.rebook();
+        restored.failOver();
+
+        assertThat(restored.pay("file", file)).isEqualTo(new Reply.Transferred(1, 4, 3, first.failures(), 2, false, false));
+        assertThat(restored.pay("single", OUT)).isEqualTo(failed(1, 2, Reason.INSUFFICIENT_FUNDS));
+        assertThat(restored.dollars()).isEqualTo(997);
+    }
+
+    @Test
+    void aDepositThatFailedFailsAgainAfterARestoreAndWaitsUntilThatIsKnown() {
+        Site old = new Site().witnessed();
+        Site restored = new Site().witnessed();
+        Row huge = new Row(ANN, USD, Long.MAX_VALUE / 5 * 3);
+        old.pay("fills the room", huge);
+        assertThat(old.pay("d", huge)).isEqualTo(failed(0, 1, Reason.OVERFLOW));
+
+        witness.away = true;
+        assertThat(restored.restoredAs(7).pay("d", huge)).isEqualTo(refused(Reason.WITNESS_AWAY));
+        witness.away = false;
+        assertThat(restored.pay("d", huge)).isEqualTo(failed(1, 1, Reason.OVERFLOW));
+    }
+
+    @Test
+    void nobodyIsToldOfAFailureBeforeTheWitnessHasIt() {
+        Site site = new Site().witnessed();
+        Call call = new Call.Transfers(1, "w", "hash", 0, List.of(new Row(ANN, USD, -5000)));
+        site.venue.run();
+        witness.hangs = true;
+        site.client.call(call);
+        site.venue.outlastWaits();
+        site.group.failOver();
+        site.client.call(call);
+        site.venue.outlastWaits();
+        assertThat(site.client.replies).isEmpty();
+
+        witness.hangs = false;
+        site.venue.run();
+        assertThat(site.client.replies).containsExactly(failed(1, 1, Reason.INSUFFICIENT_FUNDS));
+    }
+
+    @Test
+    void theRestOfABatchWhoseFailuresWereNotRecordedIsNotPaid() {
+        Site restored = new Site().witnessed().restoredAs(7);
+        Payout.Source source = new Payout.Source(
+                restored.current().listing().assets().get(USD), "file", Digest.of("hash"), "bank");
+        witness.append(PLACE, new Paid(0, List.of(new Payout(new TransferId(0, 0, 4), ANN, 600, 1, source))));
+        assertThat(restored.operate(new SetHalted(false))).isEmpty();
+        restored.rebook();
+
+        Row small = new Row(ANN, USD, -1);
+        assertThat(((Reply.Transferred) restored.pay("file", small, OUT, small)).failures())
+                .containsExactly(
+                        new Reply.Transferred.Failure(0, Reason.TOO_OLD),
+                        new Reply.Transferred.Failure(2, Reason.TOO_OLD));
+        assertThat(restored.dollars()).isEqualTo(400);
+    }
+
+    @Test
+    void aWithdrawalThatLostTheRaceIsNeverRecordedOnceItsRetryHasFailedElsewhere() {
+        Site old = new Site().witnessed();
+        Site restored = new Site().witnessed().restoredAs(7);
+        assertThat(restored.operate(new SetHalted(false))).isEmpty();
+        assertThat(old.pay("w", OUT)).isEqualTo(refused(Reason.SUPERSEDED));
+        restored.answers(Story.buy(1, BTC_USD, 500, 1));
+        assertThat(restored.pay("w", OUT)).isEqualTo(failed(0, 2, Reason.INSUFFICIENT_FUNDS));
+
+        assertThat(old.restoredAs(8).operate(new ClaimWitness(7))).contains("contradicts");
+    }
+
+    @Test
+    void whatIsBookedByHandStaysMarkedThroughTheOpeningAndAnotherRestore() {
+        Site restored = new Site().witnessed().restoredAs(7);
+        Site again = new Site().witnessed().restoredAs(7);
+        for (Site site : List.of(restored, again)) {
+            assertThat(site.operate(new SetWitness("/new", 5))).isEmpty();
+        }
+        Row small = new Row(ANN, USD, -1);
+
+        assertThat(restored.pay("w", OUT)).isEqualTo(booked(1, 0, 5));
+        assertThat(restored.operate(new SetHalted(false))).isEmpty();
+        assertThat(restored.pay("w", OUT, small)).isEqualTo(booked(2, 1, 5));
+        assertThat(restored.pay("later", small)).isEqualTo(done(1, 0, 5));
+        assertThat(witness.payouts("/new")).map(payout -> payout.source().isOnlyBooked()).containsExactly(true, true, false);
+
+        assertThat(again.restoredAs(8).operate(new SetHalted(false))).isEmpty();
+        assertThat(again.rebook().booked()).isEqualTo(3);
+        assertThat(again.pay("w", OUT, small)).isEqualTo(booked(2, 2, 6));
+    }
+
+    @Test
+    void withItsWitnessWholeARestoredVenueTakesNoBookingByHand() {
+        Site restored = new Site().witnessed().restoredAs(7);
+        assertThat(restored.operate(new ClaimWitness(History.UNKNOWN))).isEmpty();
+
+        assertThat(restored.pay("w", OUT)).isEqualTo(refused(Reason.VENUE_HALTED));
+    }
+
+    private static Reply failed(int repeated, long epoch, Reason reason) {
+        return new Reply.Transferred(1, 1, repeated, List.of(new Reply.Transferred.Failure(0, reason)), epoch, false, false);
+    }
+
+    private static Reply booked(int rows, int repeated, long epoch) {
+        return new Reply.Transferred(1, rows, repeated, List.of(), epoch, false, true);
+    }
+
     private static Reply refused(Reason reason) {
         return new Reply.Failed(1, reason);
     }
 
     private static Reply done(int rows, int repeated, long epoch) {
-        return new Reply.Transferred(1, rows, repeated, List.of(), epoch, false);
+        return new Reply.Transferred(1, rows, repeated, List.of(), epoch, false, false);
     }
 }

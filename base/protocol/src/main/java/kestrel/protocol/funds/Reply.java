@@ -51,6 +51,7 @@ public sealed interface Reply
                         in.count(),
                         in.list(row -> new Transferred.Failure(row.varint(), Reason.read(row))),
                         in.hasRemaining() ? in.varint() : 0,
+                        in.hasRemaining() && in.flag(),
                         in.hasRemaining() && in.flag());
             case Progress.TYPE -> new Progress(in.varint(), in.list(Decoder::varint), in.flag(), in.varint());
             case Places.TYPE ->
@@ -213,13 +214,13 @@ public sealed interface Reply
      * @param epoch the venue's, or zero if it has no witness
      * @param drill whether the venue is a rehearsal
      */
-    record Transferred(long callId, long nextRow, int repeated, List<Failure> failures, long epoch, boolean drill)
+    record Transferred(long callId, long nextRow, int repeated, List<Failure> failures, long epoch, boolean drill, boolean isOnlyBooked)
             implements Reply {
         static final int TYPE = 5;
 
         /** Of a venue with no witness. */
         public Transferred(long callId, long nextRow, int repeated, List<Failure> failures) {
-            this(callId, nextRow, repeated, failures, 0, false);
+            this(callId, nextRow, repeated, failures, 0, false, false);
         }
 
         /** Rows are numbered like {@link Call.Transfers#firstRow}. */
@@ -229,8 +230,11 @@ public sealed interface Reply
         public void write(Encoder out) {
             out.u8(TYPE).varint(callId).varint(nextRow).varint(repeated);
             out.list(failures, (failure, to) -> failure.reason.write(to.varint(failure.row)));
-            if (epoch != 0 || drill) {
+            if (epoch != 0 || drill || isOnlyBooked) {
                 out.varint(epoch).flag(drill);
+            }
+            if (isOnlyBooked) {
+                out.flag(true);
             }
         }
     }

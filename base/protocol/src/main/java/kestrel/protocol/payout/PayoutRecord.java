@@ -1,5 +1,6 @@
 package kestrel.protocol.payout;
 
+import org.jspecify.annotations.Nullable;
 import java.nio.ByteBuffer;
 import java.util.List;
 import kestrel.protocol.Decoder;
@@ -26,8 +27,17 @@ public final class PayoutRecord {
     /** From here on, only this history may record payouts. */
     public record Claim(long history, long epoch) implements Content {}
 
-    /** Withdrawals that one funds partition of this history may now confirm. */
-    public record Paid(long history, List<Payout> payouts) implements Content {}
+    /**
+     * What one funds partition of this history may now answer.
+     *
+     * @param failures null under the rules of 0.7.0, which recorded none. They end the content, where that release passes over them, so
+     *     that a venue which still runs it can read its successor's records, and halts
+     */
+    public record Paid(long history, List<Payout> payouts, @Nullable List<FailedRow> failures) implements Content {
+        public Paid(long history, List<Payout> payouts) {
+            this(history, payouts, null);
+        }
+    }
 
     /** The log goes on elsewhere, after a copy of this record. */
     public record Moved(String place) implements Content {}
@@ -49,8 +59,13 @@ public final class PayoutRecord {
         switch (content) {
             case Claim(long history, long epoch) ->
                 out.u8(CLAIM).varint(history).varint(epoch);
-            case Paid(long history, List<Payout> payouts) ->
-                Payout.writeAll(payouts, out.u8(PAID).varint(history));
+            case Paid paid -> {
+                Payout.writeAll(paid.payouts(), out.u8(PAID).varint(paid.history()));
+                List<FailedRow> failures = paid.failures();
+                if (failures != null) {
+                    FailedRow.writeAll(failures, out);
+                }
+            }
             case Moved(String place) -> out.u8(MOVED).text(place);
         }
         return new PayoutRecord(
@@ -78,7 +93,7 @@ public final class PayoutRecord {
         int kind = in.u8();
         Content content = switch (kind) {
             case CLAIM -> new Claim(in.varint(), in.varint());
-            case PAID -> new Paid(in.varint(), Payout.readAll(in));
+            case PAID -> new Paid(in.varint(), Payout.readAll(in), in.hasRemaining() ? FailedRow.readAll(in) : null);
             case MOVED -> new Moved(in.text());
             default -> throw UnknownFormatException.ofCode("record", kind, "the payout log");
         };

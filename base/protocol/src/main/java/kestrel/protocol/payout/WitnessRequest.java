@@ -42,7 +42,7 @@ public record WitnessRequest(PayoutCursor from, @Nullable Content append, boolea
 
     /** Whether to append behind a record that the leader has not seen. Otherwise the leader must decide anew. */
     public boolean mayPass(PayoutRecord unseen) {
-        if (!(unseen.content() instanceof Paid(long history, List<Payout> theirs))) {
+        if (!(unseen.content() instanceof Paid theirs)) {
             return false;
         }
         if (!(append instanceof Paid ours)) {
@@ -51,8 +51,8 @@ public record WitnessRequest(PayoutCursor from, @Nullable Content append, boolea
         // Another partition's payouts may be passed. Any that this partition could have made must be compared first.
         Set<Integer> makers =
                 ours.payouts().stream().map(payout -> payout.id().partition()).collect(Collectors.toSet());
-        return history == ours.history()
-                && theirs.stream()
+        return theirs.history() == ours.history()
+                && theirs.payouts().stream()
                         .noneMatch(payout -> makers.contains(payout.id().partition()));
     }
 }

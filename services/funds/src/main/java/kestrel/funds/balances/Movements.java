@@ -1,7 +1,11 @@
 package kestrel.funds.balances;
 
+import kestrel.protocol.operate.RetireBatch.Digest;
+import kestrel.funds.payouts.EarlierAnswers;
+import kestrel.protocol.payout.FailedRow;
+import kestrel.protocol.Reason;
+import kestrel.protocol.TransferId;
 import java.util.List;
-import java.util.Objects;
 import kestrel.funds.FundsState;
 import kestrel.funds.results.Lanes;
 import kestrel.protocol.Listing;
@@ -71,22 +75,36 @@ public final class Movements {
         state.batches.countRow(batch);
     }
 
-    /** Goes before {@link #transfer}, for one that has an id. */
+    /** Goes before {@link #transfer}. */
     public void noteTransfer(int batch, Transfer transfer) {
+        TransferId id = transfer.id;
+        if (transfer.isOnlyBooked()) {
+            // The ledger shows no id, but the witness needs one, so that a later restore books it again.
+            id = state.payouts.nextId(state.listing().partitionOf(transfer.account));
+            state.payouts.earlier.mark(state.batches.id(batch), EarlierAnswers.Mark.ONLY_BOOKED);
+        }
+        if (id == null) {
+            return;
+        }
         state.payouts.countTransfer();
         if (transfer.awaitsWitness) {
             Payout.Source source = new Payout.Source(
                     state.listing().assets().get(transfer.asset),
                     transfer.reference,
                     state.batches.contents(batch),
-                    transfer.keyId);
+                    transfer.keyId, transfer.isOnlyBooked());
             state.payouts.enqueue(new Payout(
-                    Objects.requireNonNull(transfer.id),
+                    id,
                     transfer.account,
                     -transfer.units,
                     state.batches.nextRow(batch),
                     source));
         }
+    }
+
+    public void failOnRecord(int batch, Reason reason, long account) {
+        state.payouts.enqueue(new FailedRow(state.batches.id(batch), state.batches.nextRow(batch), account, reason));
+        state.batches.failRow(batch, reason);
     }
 
     public void readPayouts(PayoutRecord record) {
@@ -100,6 +118,9 @@ public final class Movements {
 
     public void rebook(long serial, int asset) {
         Payout payout = state.payouts.owed.book(serial);
+        if (payout.source().isOnlyBooked() && rules.markBookings()) {
+            state.payouts.earlier.mark(Digest.of(payout.source().reference()), EarlierAnswers.Mark.ONLY_BOOKED);
+        }
         depositOrWithdraw(payout.account(), asset, -payout.units());
     }
 

@@ -188,7 +188,9 @@ public enum Change {
     /** A date, by which all in the ring had been written. */
     RING_DATED(1),
     /** The ring's oldest page. */
-    RING_PAGE_DROPPED(0);
+    RING_PAGE_DROPPED(0),
+    /** As {@link #TRANSFER_FAILED}, and then the row's account. The witness is to be told of it. */
+    TRANSFER_FAILED_ON_RECORD(3);
 
     /** Of the body, the snapshot and the layout of the tables, which slots depend on. */
     public static final int FORMAT_VERSION = 1;

@@ -583,9 +583,7 @@ public final class Recorder {
         }
         extendRun();
         slices.of(state.listing().transferLane()).transfer(transfer);
-        if (transfer.id != null) {
-            state.movements.noteTransfer(batch, transfer);
-        }
+        state.movements.noteTransfer(batch, transfer);
         state.movements.transfer(batch, transfer.account, transfer.asset, transfer.units);
     }
 
@@ -606,7 +604,7 @@ public final class Recorder {
         Transfer transfer = new Transfer().set(payout.account(), asset, -payout.units());
         transfer.reference = payout.source().reference();
         transfer.keyId = payout.source().keyId();
-        transfer.id = payout.id();
+        transfer.id = payout.source().isOnlyBooked() ? null : payout.id();
         transfer.rebooked = true;
         Change.REBOOKED.start(body).varint(serial);
         slices.of(state.listing().transferLane()).transfer(transfer);
@@ -621,6 +619,11 @@ public final class Recorder {
     public void failTransfer(int batch, Reason reason) {
         Change.TRANSFER_FAILED.start(body).varint(batch).varint(reason.ordinal());
         state.batches.failRow(batch, reason);
+    }
+
+    public void failTransferOnRecord(int batch, Reason reason, long account) {
+        Change.TRANSFER_FAILED_ON_RECORD.start(body).varint(batch).varint(reason.ordinal()).varint(account);
+        state.movements.failOnRecord(batch, reason, account);
     }
 
     public void passRow(int batch) {

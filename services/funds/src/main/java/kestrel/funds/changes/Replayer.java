@@ -197,6 +197,7 @@ public final class Replayer {
             case POSTED -> state.movements.settle(count(), count(), Decoder.unzigzag(number()));
             case LEDGER_APPLIED -> state.lanes.settle(count(), count());
             case TRANSFER_FAILED -> state.batches.failRow(count(), reason());
+            case TRANSFER_FAILED_ON_RECORD -> state.movements.failOnRecord(count(), reason(), number());
             case ROW_REBOOKED -> state.batches.countRow(count());
             case ROW_PASSED -> state.movements.passRow(count());
             case ROWS_DIGESTED -> state.batches.rows.setDigest(count(), number(), number(), number(), number());

@@ -41,9 +41,7 @@ final class TransferReplayer {
             if (count == accounts.length || transfer.awaitsWitness) {
                 makeGroup(batch, revocations);
             }
-            if (transfer.id != null) {
-                state.movements.noteTransfer(batch, transfer);
-            }
+            state.movements.noteTransfer(batch, transfer);
             accounts[count] = transfer.account;
             assets[count] = transfer.asset;
             units[count++] = transfer.units;

@@ -15,14 +15,32 @@ public final class Reopening {
     private static final long PROMOTED = 2;
 
     private final LongArray awaited;
+    /** Whether the venue has been given another payout log during the halt after a restore. */
+    private final LongArray hasNewLog;
 
     public Reopening(Memory memory) {
         awaited = memory.addedIn(Rulebook.V0_5).newArray();
+        hasNewLog = memory.addedIn(Rulebook.V0_8).newArray();
     }
 
     /** After a restore, when operators book what it undid. */
     public boolean isAwaited() {
         return awaited.get(0) == RESTORED;
+    }
+
+    /** Whether the restore may have undone payouts that the venue's witness does not have, and that operators book by hand. */
+    public boolean awaitsBookings(Venue venue) {
+        return isAwaited() && (!venue.witness().exists() || hasNewLog.get(0) != 0);
+    }
+
+    /** Goes after {@link #follow}. */
+    public void followWitness(Venue before, Venue next) {
+        boolean isNew = isAwaited()
+                && (hasNewLog.get(0) != 0
+                        || before.witness().firstHash() != next.witness().firstHash());
+        if (isNew != (hasNewLog.get(0) != 0)) {
+            hasNewLog.set(0, isNew ? 1 : 0);
+        }
     }
 
     public boolean followsPromotion() {

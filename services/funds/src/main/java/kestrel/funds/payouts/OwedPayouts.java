@@ -59,6 +59,10 @@ public final class OwedPayouts {
         return slot != NONE && bookedBatches.get(slot, CONTENTS) != contents.high();
     }
 
+    boolean hasBooked(Digest reference) {
+        return bookedBatches.find(reference.high(), reference.low()) != NONE;
+    }
+
     public boolean isBooked(Digest reference, long row, long account) {
         int slot = bookedRows.find(reference.high(), reference.low() + row);
         return slot != NONE && bookedRows.get(slot, ACCOUNT) == account;

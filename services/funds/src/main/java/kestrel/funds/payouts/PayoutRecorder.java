@@ -27,6 +27,7 @@ import org.jspecify.annotations.Nullable;
 public final class PayoutRecorder {
     private static final int MAX_UNRECORDED = 16_384;
     private static final int MAX_RECORD_BYTES = 128 * 1024;
+    private static final int MAX_RECORD_FAILURES = 2048;
     private static final long POLL_GAP_NANOS = 1_000_000_000;
     private static final long RETRY_NANOS = 200_000_000;
 
@@ -77,6 +78,28 @@ public final class PayoutRecorder {
                 || payouts.lacksClaim()
                 || payouts.unrecorded().size() >= MAX_UNRECORDED;
         return obstacle != null ? obstacle : waits ? Reason.RESULTS_PENDING : null;
+    }
+
+    /** Likewise for a deposit. A restored venue first learns from the witness which ones failed in the history that it undid. */
+    public @Nullable Reason againstDeposit() {
+        boolean isRestored = state.reopening.isAwaited();
+        if (isSuperseded() && !isRestored) {
+            return Reason.SUPERSEDED;
+        }
+        boolean mayLackFailures = state.rules.recordFailedRows()
+                && payouts.lacksClaim()
+                && !payouts.isContradicted()
+                && (isBehindClaim(venue()) || (isRestored && !isAtEnd()));
+        return mayLackFailures ? reasonToWait() : null;
+    }
+
+    /** Why no further row may fail for now, or null. */
+    public @Nullable Reason againstFailure() {
+        return payouts.unrecordedFailures.values().size() >= MAX_UNRECORDED ? reasonToWait() : null;
+    }
+
+    Reason reasonToWait() {
+        return trouble().isEmpty() ? Reason.RESULTS_PENDING : Reason.WITNESS_AWAY;
     }
 
     /** Why the withdrawals that wait for the witness will not be recorded soon, or null. */
@@ -169,16 +192,23 @@ public final class PayoutRecorder {
         if (!venue.witness().exists() || payouts.isContradicted() || (!trouble.isEmpty() && waiters.now() < readAt)) {
             return null;
         }
-        if (isAtEnd && !payouts.lacksClaim() && !payouts.unrecorded().isEmpty()) {
+        boolean hasNews = !payouts.unrecorded().isEmpty() || !payouts.unrecordedFailures.isEmpty();
+        if (isAtEnd && !payouts.lacksClaim() && hasNews) {
             int count = Payout.writeAll(payouts.unrecorded(), MAX_RECORD_BYTES, new Encoder());
             Paid paid = new Paid(
                     venue.listing().history(),
-                    payouts.unrecorded().stream().limit(count).toList());
+                    payouts.unrecorded().stream().limit(count).toList(),
+                    state.rules.recordFailedRows()
+                            ? payouts.unrecordedFailures.values().stream().limit(MAX_RECORD_FAILURES).toList()
+                            : null);
             return routine(paid);
         }
-        // The first partition has claimed, and this one's orders wait until it has read that far.
-        boolean isBehindClaim = payouts.lastClaim().epoch() < venue.witness().epoch();
-        return !isAtEnd || isBehindClaim || waiters.now() >= readAt ? routine(null) : null;
+        return !isAtEnd || isBehindClaim(venue) || waiters.now() >= readAt ? routine(null) : null;
+    }
+
+    /** Whether the first partition has claimed, and this one's orders wait until it has read that far. */
+    private boolean isBehindClaim(Venue venue) {
+        return payouts.lastClaim().epoch() < venue.witness().epoch();
     }
 
     private Running routine(@Nullable Paid append) {

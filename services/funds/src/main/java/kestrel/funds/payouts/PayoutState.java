@@ -1,5 +1,9 @@
 package kestrel.funds.payouts;
 
+import kestrel.protocol.operate.RetireBatch.Digest;
+import kestrel.funds.payouts.EarlierAnswers.Mark;
+import kestrel.protocol.payout.FailedRow;
+import java.util.Map;
 import kestrel.state.Rules;
 import java.util.Collection;
 import java.util.HashSet;
@@ -35,9 +39,13 @@ public final class PayoutState {
     private static final Claim NO_CLAIM = new Claim(History.UNKNOWN, 0);
 
     public final OwedPayouts owed;
+    public final EarlierAnswers earlier;
 
     /** Both halves of a split keep all of them, and whichever is first records them. */
-    private final UnrecordedPayouts unrecorded;
+    private final Unrecorded<Payout> unrecorded;
+
+    /** Likewise. */
+    final Unrecorded<FailedRow> unrecordedFailures;
 
     final RecordCopies copies;
 
@@ -59,7 +67,9 @@ public final class PayoutState {
         this.rules = rules;
         copies = new RecordCopies(memory);
         owed = new OwedPayouts(memory);
-        unrecorded = new UnrecordedPayouts(memory);
+        unrecorded = new Unrecorded<>(memory);
+        unrecordedFailures = new Unrecorded<>(memory);
+        earlier = new EarlierAnswers(memory);
     }
 
     /** Whether another history has paid, or may yet pay, what this partition has not read of. */
@@ -90,7 +100,8 @@ public final class PayoutState {
 
     /**
      * Whether the next record has a payout that this log cannot take in: one that a clone made under the same history, or one from
-     * an account that has a withdrawal here which was never recorded. To record that now could pay the same money twice.
+     * an account that has a withdrawal here which was never recorded. Or it says that this very withdrawal failed. To record
+     * that now could pay the same money twice.
      */
     boolean isContradicted() {
         return isContradicted;
@@ -107,6 +118,16 @@ public final class PayoutState {
 
     public void enqueue(Payout payout) {
         unrecorded.add(payout);
+    }
+
+    public void enqueue(FailedRow failed) {
+        unrecordedFailures.add(failed);
+    }
+
+    /** Whether another history has paid rows of this batch, and did not record which others failed. */
+    public boolean isInDoubt(Digest reference) {
+        return earlier.has(reference, Mark.FAILURES_UNRECORDED)
+                || (owed.hasBooked(reference) && !earlier.has(reference, Mark.FAILURES_RECORDED));
     }
 
     /** Changes nothing that is saved, as a load must. */
@@ -133,6 +154,7 @@ public final class PayoutState {
                 : NO_CLAIM;
         if (!witness.exists()) {
             unrecorded.clear();
+            unrecordedFailures.clear();
             owed.keepOnly(_ -> false);
         }
     }
@@ -144,15 +166,18 @@ public final class PayoutState {
         switch (record.content()) {
             case Claim claim -> lastClaim = claim;
             case Moved _ -> {}
-            case Paid(long payer, List<Payout> payouts) -> {
-                List<Payout> lacked = payouts.stream()
+            case Paid paid -> {
+                List<Payout> lacked = paid.payouts().stream()
                         .filter(payout -> owns.test(payout.account()) && !unrecorded.contains(payout))
                         .toList();
-                if (!lacked.isEmpty() && (payer == history || sharesAccountWithUnrecorded(lacked, payouts))) {
+                if (contradicts(paid, lacked)) {
                     isContradicted = true;
                     return;
                 }
-                payouts.forEach(unrecorded::remove);
+                if (rules.recordFailedRows()) {
+                    readFailures(paid, lacked, owns);
+                }
+                paid.payouts().forEach(unrecorded::remove);
                 lacked.forEach(payout -> {
                     owed.add(payout);
                     onOwed.accept(payout.account());
@@ -163,6 +188,45 @@ public final class PayoutState {
             copies.add(record);
         }
         cursor = cursor.after(record);
+    }
+
+    private boolean contradicts(Paid paid, List<Payout> lacked) {
+        if (!lacked.isEmpty() && (paid.history() == history || sharesAccountWithUnrecorded(lacked, paid.payouts()))) {
+            return true;
+        }
+        List<FailedRow> failures = paid.failures();
+        if (failures == null || paid.history() == history || !rules.recordFailedRows()) {
+            return false;
+        }
+        Map<Long, List<FailedRow>> byRow = failures.stream().collect(Collectors.groupingBy(FailedRow::row));
+        return unrecorded.values().stream()
+                .anyMatch(payout ->
+                        byRow.getOrDefault(payout.row(), List.of()).stream().anyMatch(failed -> failed.isRowOf(payout)));
+    }
+
+    private void readFailures(Paid paid, List<Payout> lacked, LongPredicate owns) {
+        List<FailedRow> failures = paid.failures();
+        if (failures == null) {
+            if (paid.history() != history) {
+                // Whichever partition paid, the batch's rows in this one may have failed.
+                markBatches(paid.payouts(), Mark.FAILURES_UNRECORDED);
+            }
+            return;
+        }
+        markBatches(lacked, Mark.FAILURES_RECORDED);
+        for (FailedRow failed : failures) {
+            if (paid.history() != history && owns.test(failed.account()) && !unrecordedFailures.contains(failed)) {
+                earlier.add(failed);
+            }
+            unrecordedFailures.remove(failed);
+        }
+    }
+
+    private void markBatches(List<Payout> payouts, Mark mark) {
+        payouts.stream()
+                .map(payout -> payout.source().reference())
+                .distinct()
+                .forEach(reference -> earlier.mark(Digest.of(reference), mark));
     }
 
     private void saveReadingForUndo() {
@@ -192,6 +256,9 @@ public final class PayoutState {
         out.signed(lastClaim.history()).varint(lastClaim.epoch()).flag(isContradicted);
         Payout.writeAll(unrecorded.values(), out);
         owed.save(out);
+        if (!unrecordedFailures.isEmpty()) {
+            FailedRow.writeAll(List.copyOf(unrecordedFailures.values()), out);
+        }
     }
 
     public void load(Decoder in) {
@@ -202,6 +269,9 @@ public final class PayoutState {
             isContradicted = in.flag();
             Payout.readAll(in).forEach(this::enqueue);
             owed.load(in);
+        }
+        if (in.hasRemaining()) {
+            FailedRow.readAll(in).forEach(this::enqueue);
         }
     }
 }

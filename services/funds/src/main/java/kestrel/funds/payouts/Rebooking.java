@@ -59,7 +59,7 @@ public record Rebooking(
         }
         // Once the claim has been read, the list is final, and needs the witness no more.
         if (state.payouts.lacksClaim() && !state.payouts.isContradicted() && (books || !payouts.isAtEnd())) {
-            return payouts.trouble().isEmpty() ? Reason.RESULTS_PENDING : Reason.WITNESS_AWAY;
+            return payouts.reasonToWait();
         }
         return books ? context.pressure() : null;
     }

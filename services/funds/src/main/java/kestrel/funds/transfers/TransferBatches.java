@@ -77,7 +77,7 @@ public final class TransferBatches {
         if (!batches.inUse(slot)) {
             return null;
         }
-        Digest id = new Digest(batches.keyA(slot), batches.keyB(slot));
+        Digest id = id(slot);
         List<Long> words = new ArrayList<>();
         for (long group = 0; group < groupsToSearch(slot); group++) {
             int found = failures.find(slot, group);
@@ -154,6 +154,10 @@ public final class TransferBatches {
 
     public boolean matches(int slot, String contentHash) {
         return Digest.of(contentHash).equals(contents(slot));
+    }
+
+    public Digest id(int slot) {
+        return new Digest(batches.keyA(slot), batches.keyB(slot));
     }
 
     public Digest contents(int slot) {

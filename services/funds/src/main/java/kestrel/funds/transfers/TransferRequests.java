@@ -1,5 +1,6 @@
 package kestrel.funds.transfers;
 
+import kestrel.funds.payouts.EarlierAnswers;
 import static kestrel.state.RecordTable.NONE;
 
 import java.util.ArrayDeque;
@@ -111,11 +112,11 @@ public final class TransferRequests {
             if (reply == null) {
                 waitingBatches.add(chunk.call.batchId());
             } else {
-                if (reply instanceof Reply.Transferred answer
-                        && chunk.call.rows().stream().anyMatch(row -> row.units() < 0)) {
-                    heldAnswers.send(chunk.caller, answer);
-                } else if (reply instanceof Reply.Transferred) {
-                    outbox.replyLasting(chunk.caller, reply);
+                if (reply instanceof Reply.Transferred answer) {
+                    boolean hasWithdrawals = chunk.call.rows().stream().anyMatch(row -> row.units() < 0);
+                    boolean hasFailures = answer.failures().stream()
+                            .anyMatch(failure -> isForRecord(chunk.rowAt(failure.row()), failure.reason()));
+                    heldAnswers.send(chunk.caller, answer, hasWithdrawals, hasFailures);
                 } else {
                     outbox.reply(chunk.caller, reply);
                 }
@@ -148,7 +149,7 @@ public final class TransferRequests {
             return Reason.BAD_AMOUNT;
         }
         // What a restore undid must be booked again before the customer can take the same money out.
-        if (row.units() < 0 && state.listing().isHalted() && !(byOperator && state.reopening.isAwaited())) {
+        if (row.units() < 0 && state.listing().isHalted() && !(byOperator && takesBookings())) {
             return Reason.VENUE_HALTED;
         }
         if (row.units() < 0 && state.restrictions.isFrozen(row.account())) {
@@ -164,6 +165,20 @@ public final class TransferRequests {
         return state.balanceShares.allowsDeposit(keyTag, row.account(), row.asset(), capacity.limits())
                 ? null
                 : Reason.AT_CAPACITY;
+    }
+
+    /** Whether an operator's withdrawal books what custody has paid already. */
+    private boolean takesBookings() {
+        return state.rules.markBookings() && state.reopening.awaitsBookings(Objects.requireNonNull(state.venue()));
+    }
+
+    /** Whether the witness must have a row's failure, since another history could decide the row otherwise. */
+    private boolean isForRecord(Row row, Reason reason) {
+        return state.rules.recordFailedRows()
+                && witness().exists()
+                && reason != Reason.BAD_AMOUNT
+                && row.account() >= 0
+                && state.owns(row.account());
     }
 
     private PayoutWitness witness() {
@@ -239,18 +254,21 @@ public final class TransferRequests {
                     continue;
                 }
                 Reason reason = check(row);
+                if (reason != null && !reason.retryable()) {
+                    reason = fail(row, reason);
+                    if (reason == null) {
+                        continue;
+                    }
+                }
                 if (reason == null) {
                     renewDeadline();
                     recorder.chargeOpening(caller.keyTag(), row.account(), row.asset(), capacity.limits());
                     transfer.reference = call.batchId();
                     transfer.keyId = state.rules.recordKeyOfTransfers() ? keyId : "";
-                    transfer.id = state.rules.recordPayouts() ? state.payouts.nextId(state.partition) : null;
+                    transfer.rebooked = row.units() < 0 && (takesBookings() || isOnlyBooked());
+                    transfer.id = state.rules.recordPayouts() && !transfer.rebooked ? state.payouts.nextId(state.partition) : null;
                     transfer.awaitsWitness = row.units() < 0 && witness().exists();
                     recorder.transfer(batch, transfer.set(row.account(), row.asset(), row.units()));
-                } else if (!reason.retryable() && !state.owns(row.account())) {
-                    recorder.passRow(batch);
-                } else if (!reason.retryable()) {
-                    recorder.failTransfer(batch, reason);
                 } else if ((reason == Reason.RESULTS_PENDING || reason == Reason.WITNESS_AWAY)
                         && !waiters.hasPassed(deadline)
                         && !awaitsDeadShard(row)) {
@@ -260,6 +278,37 @@ public final class TransferRequests {
                 }
             }
             return result();
+        }
+
+        /** Decides the next row as failed, or returns why that must wait. */
+        private @Nullable Reason fail(Row row, Reason reason) {
+            if (!state.owns(row.account())) {
+                recorder.passRow(batch);
+            } else if (earlierFailure(row) != null) {
+                recorder.failTransfer(batch, reason);
+                repeated++;
+            } else if (!isForRecord(row, reason)) {
+                recorder.failTransfer(batch, reason);
+            } else if (payouts.againstFailure() == null) {
+                recorder.failTransferOnRecord(batch, reason, row.account());
+            } else {
+                return payouts.againstFailure();
+            }
+            return null;
+        }
+
+        /** Why the next row failed in a history that a restore undid, if it did. */
+        private @Nullable Reason earlierFailure(Row row) {
+            return state.payouts.earlier.failure(id, state.batches.nextRow(batch), row.account());
+        }
+
+        /** It holds for the rest of a booking that was cut off, also once the venue is open. */
+        private boolean isOnlyBooked() {
+            return state.payouts.earlier.has(id, EarlierAnswers.Mark.ONLY_BOOKED);
+        }
+
+        private Row rowAt(long number) {
+            return call.rows().get((int) (number - call.firstRow()));
         }
 
         private boolean isRebooked(Row row) {
@@ -348,11 +397,17 @@ public final class TransferRequests {
                 return Reason.SHARD_RECOVERING;
             }
             // Until the witness has been read, a final answer could contradict a payout that it holds.
-            Reason obstacle = row.units() < 0
-                    ? payouts.againstWithdrawal()
-                    : payouts.isSuperseded() && !state.reopening.isAwaited() ? Reason.SUPERSEDED : null;
+            Reason obstacle = row.units() < 0 ? payouts.againstWithdrawal() : payouts.againstDeposit();
             if (obstacle != null) {
                 return obstacle;
+            }
+            // A row that failed may have been sent again under another reference, and have moved its money there.
+            Reason earlier = earlierFailure(row);
+            if (earlier != null) {
+                return earlier;
+            }
+            if (row.units() < 0 && state.payouts.isInDoubt(id)) {
+                return Reason.TOO_OLD;
             }
             Reason fault = state.lag.weigh(fault(row, roomMark, caller.keyTag(), byOperator));
             if (fault != null || row.units() > 0) {
@@ -381,11 +436,12 @@ public final class TransferRequests {
         private Reply result() {
             List<Reply.Transferred.Failure> failures = new ArrayList<>();
             for (long row = call.firstRow(); row < call.firstRow() + call.rows().size(); row++) {
-                long account = call.rows().get((int) (row - call.firstRow())).account();
+                long account = rowAt(row).account();
                 boolean passed = !state.owns(account)
                         && state.batches.rows.wasPassed(batch, row, account, state.partition, state.listing());
                 Reason reason = passed ? Reason.UNKNOWN_ACCOUNT : state.batches.failure(batch, row);
-                if (reason != null) {
+                // This log may have a failure that nobody was told of, in a row that another history then paid.
+                if (reason != null && (passed || !state.payouts.owed.isBooked(id, row, account))) {
                     failures.add(new Reply.Transferred.Failure(row, reason));
                 }
             }
@@ -395,7 +451,8 @@ public final class TransferRequests {
                     repeated - repeatedOwn,
                     failures,
                     witness().epoch(),
-                    witness().drill());
+                    witness().drill(),
+ isOnlyBooked());
         }
     }
 }

@@ -1,0 +1,67 @@
+package kestrel.funds.payouts;
+
+import static kestrel.state.RecordTable.NONE;
+
+import kestrel.protocol.Reason;
+import kestrel.protocol.Rulebook;
+import kestrel.protocol.operate.RetireBatch.Digest;
+import kestrel.protocol.payout.FailedRow;
+import kestrel.state.Memory;
+import kestrel.state.RecordTable;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a rerun must be told of the batches that a restore undid, besides which rows were paid: {@link OwedPayouts} has those. It is
+ * kept for good, and grows only with what restores undo.
+ */
+public final class EarlierAnswers {
+    /** What is known of a batch. Ordinals are stored, as bits. */
+    public enum Mark {
+        /** It was paid from under rules that record failed rows too. */
+        FAILURES_RECORDED,
+        /** It was paid from under rules that did not, so any other row of it may have failed. */
+        FAILURES_UNRECORDED,
+        /** An operator has booked it by hand, since custody had paid it and no witness had it. */
+        ONLY_BOOKED
+    }
+
+    private static final int ACCOUNT = 0;
+    private static final int REASON = 1;
+    private static final int MARKS = 0;
+
+    private final RecordTable failures;
+    private final RecordTable batches;
+
+    EarlierAnswers(Memory memory) {
+        failures = memory.addedIn(Rulebook.V0_8).newTable(REASON + 1);
+        batches = memory.addedIn(Rulebook.V0_8).newTable(MARKS + 1);
+    }
+
+    public @Nullable Reason failure(Digest reference, long row, long account) {
+        int slot = failures.find(reference.high(), reference.low() + row);
+        return slot == NONE || failures.get(slot, ACCOUNT) != account
+                ? null
+                : Reason.values()[(int) failures.get(slot, REASON)];
+    }
+
+    public boolean has(Digest reference, Mark mark) {
+        int slot = batches.find(reference.high(), reference.low());
+        return slot != NONE && (batches.get(slot, MARKS) & bit(mark)) != 0;
+    }
+
+    public void mark(Digest reference, Mark mark) {
+        int slot = batches.findOrInsert(reference.high(), reference.low());
+        batches.set(slot, MARKS, batches.get(slot, MARKS) | bit(mark));
+    }
+
+    void add(FailedRow failed) {
+        int slot = failures.findOrInsert(
+                failed.reference().high(), failed.reference().low() + failed.row());
+        failures.set(slot, ACCOUNT, failed.account());
+        failures.set(slot, REASON, failed.reason().ordinal());
+    }
+
+    private static long bit(Mark mark) {
+        return 1L << mark.ordinal();
+    }
+}

@@ -18,6 +18,7 @@
 byte length = 1;
 byte kind[SLOTS];
 byte author[SLOTS]; /* the claimant, or the venue that made the withdrawal, which is its id */
+byte holeStart, holeEnd; /* the records that the storage has lost, which are never the last */
 
 /* Each venue's replicated state. */
 bool exists[VENUES];
@@ -31,17 +32,28 @@ byte answer[VENUES];     /* the id of a withdrawal that it may confirm */
 
 byte paid = NOBODY; /* the id that custody has paid */
 
+#define AT_HOLE (holeStart <= cursor[v] && cursor[v] < holeEnd)
+
 inline append(what, by) {
 #ifdef OVERWRITES
     length = cursor[v];
 #endif
-    kind[length] = what;
-    author[length] = by;
-    length++
+    if
+    :: AT_HOLE && cursor[v] == holeStart ->
+        kind[holeStart] = what;
+        author[holeStart] = by;
+        holeStart++
+    :: else ->
+        kind[length] = what;
+        author[length] = by;
+        length++
+    fi
 }
 
 #if defined(OVERWRITES) || defined(APPENDS_UNREAD)
 #define MAY_APPEND (length < SLOTS)
+#elif defined(FILLS_HOLES)
+#define MAY_APPEND ((cursor[v] == length && length < SLOTS) || (AT_HOLE && cursor[v] == holeStart))
 #else
 #define MAY_APPEND (cursor[v] == length && length < SLOTS)
 #endif
@@ -70,7 +82,12 @@ proctype venue(byte v) {
         printf("step: venue %d claims\n", v);
         append(CLAIM, v)
        }
-    :: d_step { cursor[v] < length ->
+    :: d_step { holeStart < holeEnd && cursor[v] > holeEnd ->
+        printf("step: venue %d puts the lost records back\n", v);
+        holeStart = 0;
+        holeEnd = 0
+       }
+    :: d_step { cursor[v] < length && !AT_HOLE ->
         printf("step: venue %d reads record %d\n", v, cursor[v]);
         if
         :: kind[cursor[v]] == CLAIM -> holder[v] = author[cursor[v]]
@@ -116,6 +133,13 @@ init {
         run venue(0)
     }
     do
+#if defined(HOLES) || defined(FILLS_HOLES)
+    :: atomic { holeStart == holeEnd && length > 2 ->
+        select(holeStart : 1 .. length - 2);
+        select(holeEnd : holeStart + 1 .. length - 1);
+        printf("step: the witness loses the records from %d to before %d\n", holeStart, holeEnd)
+       }
+#endif
     :: atomic { next < VENUES ->
         select(from : 0 .. VENUES - 1);
         if

@@ -1,5 +1,10 @@
 package kestrel.cluster;
 
+import java.nio.file.attribute.BasicFileAttributes;
+import java.nio.file.StandardCopyOption;
+import java.util.concurrent.TimeUnit;
+import java.util.UUID;
+import java.util.List;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -12,13 +17,16 @@ import kestrel.runtime.FolderDisk;
 
 /**
  * The default witness (the storage of the payout log) of a cluster on one host: a folder that {@code init} makes beside
- * the cluster's. Its name binds it to that machine and inode, so a copy, from which a second venue could pay, counts as
- * lost.
+ * the cluster's. Its name binds it to that machine and inode, and a file in it to a time of birth, since a file system uses an
+ * inode's number again. So a copy, from which a second venue could pay, counts as lost.
  */
 public final class LocalWitness {
     private static final Pattern NAME = Pattern.compile("(/.*) \\(only at machine \\p{XDigit}+, inode \\d+\\)");
     /** Tells a command that cannot ask funds. */
     private static final String NOTE = "local-witness";
+
+    /** Begins the name of an empty file, which goes on with that file's time of birth. A copy of it has another. */
+    private static final String BORN = "born-";
 
     private static final String ADVICE =
             "the venue's witness is on this machine alone, so no other could use it. First move it to"
@@ -58,8 +66,14 @@ public final class LocalWitness {
     /** Makes its folder, and returns its name. */
     public static String create(ClusterFolder folder) {
         Path path = Path.of(folder.path() + "-witness");
+        VolatileStorage.requireLastingWitness(folder, path);
         try {
             FolderDisk.createFolders(path);
+            // A folder that an earlier cluster has left, or a copy of one, begins afresh for this one.
+            for (String mark : marksIn(path)) {
+                Files.delete(path.resolve(mark));
+            }
+            markBirth(path);
             return nameOf(path);
         } catch (IOException e) {
             throw new CommandException(
@@ -81,7 +95,7 @@ public final class LocalWitness {
         Matcher parts = NAME.matcher(name);
         Path path = Path.of(parts.matches() ? parts.group(1) : name);
         try {
-            if (!nameOf(path).equals(name)) {
+            if (!nameOf(path).equals(name) || !isAsBorn(path)) {
                 throw new UncheckedIOException(
                         path + " is a copy of the witness that init made, or is on another machine",
                         new IOException(name));
@@ -90,6 +104,39 @@ public final class LocalWitness {
         } catch (IOException e) {
             throw new UncheckedIOException("cannot read " + path, e);
         }
+    }
+
+    /** A witness that release 0.7.0 made has no mark until now. */
+    private static boolean isAsBorn(Path path) throws IOException {
+        List<String> marks = marksIn(path);
+        if (marks.isEmpty()) {
+            markBirth(path);
+        }
+        for (String mark : marks) {
+            if (!mark.equals(markFor(path.resolve(mark)))) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    private static void markBirth(Path path) throws IOException {
+        Path draft = Files.createFile(path.resolve(UUID.randomUUID() + ".partial"));
+        Files.move(draft, path.resolve(markFor(draft)), StandardCopyOption.ATOMIC_MOVE);
+        new FolderDisk(path).syncFolder("");
+    }
+
+    private static List<String> marksIn(Path path) {
+        return new FolderDisk(path)
+                .list("").stream().filter(name -> name.startsWith(BORN)).toList();
+    }
+
+    /** A file system that keeps no such time gives that of the last write, which does not change either. */
+    private static String markFor(Path file) throws IOException {
+        return BORN
+                + Files.readAttributes(file, BasicFileAttributes.class)
+                        .creationTime()
+                        .to(TimeUnit.NANOSECONDS);
     }
 
     private static String nameOf(Path path) throws IOException {

@@ -6,7 +6,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.locks.LockSupport;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import kestrel.bucket.BucketDisk;
 import kestrel.log.EndNotices;
@@ -26,13 +25,24 @@ public final class OldArchives {
     /** Each of {@code named} is a folder, or a file that names a bucket. */
     public static void note(ClusterFolder restored, ClusterFolder backup, List<Path> named) {
         Stream<Path> bucket = Stream.of(new ArchivePlace(backup).file()).filter(Files::exists);
-        String lines = Stream.of(named.stream(), ArchivePlace.pathNotedIn(backup).stream(), bucket)
+        List<Path> places = Stream.of(named.stream(), ArchivePlace.pathNotedIn(backup).stream(), bucket)
                 .flatMap(paths -> paths)
-                .map(path -> path.toAbsolutePath().normalize() + "\n")
+                .map(path -> path.toAbsolutePath().normalize())
                 .distinct()
-                .collect(Collectors.joining());
+                .toList();
+        StringBuilder lines = new StringBuilder();
         try {
-            DurableFiles.write(listIn(restored), lines, DurableFiles.PRIVATE);
+            for (Path place : places) {
+                Path noted = place;
+                // The file may be gone when the notice is due, as that of a backup which was fetched from the bucket is.
+                if (Files.isRegularFile(place)) {
+                    noted = Path.of(listIn(restored).getFileName() + "-" + places.indexOf(place) + ".toml");
+                    DurableFiles.write(
+                            listIn(restored).resolveSibling(noted), Files.readString(place), DurableFiles.PRIVATE);
+                }
+                lines.append(noted).append('\n');
+            }
+            DurableFiles.write(listIn(restored), lines.toString(), DurableFiles.PRIVATE);
         } catch (IOException e) {
             throw CommandException.cannot("write", listIn(restored), e);
         }
@@ -46,7 +56,7 @@ public final class OldArchives {
         } catch (IOException e) {
             throw CommandException.cannot("read", listIn(restored), e);
         }
-        if (places.stream().filter(place -> post(restored, Path.of(place))).count() > 0) {
+        if (places.stream().filter(place -> post(restored, listIn(restored).resolveSibling(place))).count() > 0) {
             Progress.say("the old cluster's archive now says that its history is over; waiting for it to notice");
             long untilNanos = System.nanoTime() + SupersededGuard.STOPS_WITHIN_NANOS;
             for (long left; (left = untilNanos - System.nanoTime()) > 0; ) {

@@ -45,6 +45,15 @@ public final class VolatileStorage {
         return found.map(problem -> "warning: " + problem + "; this test cluster starts all the same");
     }
 
+    /** A test cluster's may be anywhere. */
+    static void requireLastingWitness(ClusterFolder folder, Path witness) {
+        if (!folder.file().test()) {
+            describe(witness, "the record of payouts").ifPresent(problem -> {
+                throw new CommandException(problem + "; name a witness on a disk. Only a test cluster's may be there");
+            });
+        }
+    }
+
     /** Any of them may be a link, or have a device of its own. */
     private static List<Path> places(ClusterFolder folder, String process) {
         Path data = folder.dataDir(process);
@@ -84,6 +93,10 @@ public final class VolatileStorage {
     }
 
     private static Optional<String> describe(Path place) {
+        return describe(place, "acknowledged orders");
+    }
+
+    private static Optional<String> describe(Path place, String loss) {
         Path existing = place;
         while (!Files.exists(existing)) {
             existing = Objects.requireNonNull(existing.getParent());
@@ -92,7 +105,7 @@ public final class VolatileStorage {
             FileStore store = Files.getFileStore(existing);
             String kind = FILE_SYSTEMS.contains(store.type()) ? store.type() : store.name();
             return FILE_SYSTEMS.contains(store.type()) || store.name().matches(DEVICES)
-                    ? Optional.of(place + " is in memory (" + kind + "), so a reboot would lose acknowledged orders")
+                    ? Optional.of(place + " is in memory (" + kind + "), so a reboot would lose " + loss)
                     : Optional.empty();
         } catch (IOException _) {
             // A chroot may have no mount table.

@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  */
 public record WitnessPlace(String name, @Nullable Path bucketFile) {
     static final String CREDENTIAL = "witness";
+    private static final String IN_ARCHIVE = "the witness cannot be in the archive, since a copy of that may be restored";
 
     /** A folder, or a file like {@code credentials/archive.toml} that names a bucket. */
     public static WitnessPlace of(Path given, List<Path> sites) {
@@ -30,14 +31,20 @@ public record WitnessPlace(String name, @Nullable Path bucketFile) {
                     "for a bucket, give --witness a file like credentials/archive.toml that names it");
         }
         if (Files.isRegularFile(path)) {
-            return new WitnessPlace(TomlFile.read(path, ArchivePlace::read).toString(), path);
+            String name = nameIn(path);
+            if (sites.stream()
+                    .map(ArchivePlace::fileIn)
+                    .anyMatch(archive -> Files.exists(archive) && (name + "/").startsWith(nameIn(archive) + "/"))) {
+                throw new CommandException(IN_ARCHIVE + "; give it a prefix of its own");
+            }
+            return new WitnessPlace(name, path);
         }
         if (sites.stream()
                 .anyMatch(site -> path.startsWith(site.toAbsolutePath().normalize()))) {
             throw new CommandException("the witness must outlast the cluster, so it cannot be in a site's folder");
         }
         if (sites.stream().anyMatch(site -> isInArchiveOf(site, path))) {
-            throw new CommandException("the witness cannot be in the archive, since a copy of that may be restored");
+            throw new CommandException(IN_ARCHIVE);
         }
         if (!path.toString().matches("[^\"\\\\\\p{Cntrl}]{1,400}")) {
             throw new CommandException("the witness's path may have up to 400 characters, and no quote or backslash");
@@ -51,6 +58,7 @@ public record WitnessPlace(String name, @Nullable Path bucketFile) {
             if (bucketFile != null) {
                 WitnessProbe.check(bucket(site, TomlFile.read(bucketFile, ArchivePlace::read)));
             } else {
+                VolatileStorage.requireLastingWitness(site, Path.of(name));
                 WitnessProbe.check(Path.of(name));
             }
         } catch (UncheckedIOException e) {

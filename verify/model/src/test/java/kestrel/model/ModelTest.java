@@ -121,7 +121,17 @@ class ModelTest {
     @Test
     void noTwoVenuesPayTheSameMoney() throws IOException, InterruptedException {
         check("payouts", SAFE);
+        check("payouts HOLES VENUES=2", SAFE);
+        check("payouts FILLS_HOLES VENUES=2", COUNTEREXAMPLE);
         check("payouts FIND_TAKEOVER", COUNTEREXAMPLE);
+    }
+
+    @Test
+    void noRerunOrBookingByHandPaysTwice() throws IOException, InterruptedException {
+        check("reruns", SAFE);
+        for (String without : new String[] {"FORGETS_FAILURES", "TELLS_UNRECORDED", "BOOKS_AS_PAYOUT"}) {
+            check("reruns " + without, COUNTEREXAMPLE);
+        }
     }
 
     @Test

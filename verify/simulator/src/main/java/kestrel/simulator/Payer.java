@@ -28,6 +28,9 @@ final class Payer implements Agent {
     /** What the venue has confirmed, in order. */
     final List<String> confirmed = new ArrayList<>();
 
+    /** What it has answered as failed, after which a client may send the same withdrawal under another reference. */
+    final List<String> failed = new ArrayList<>();
+
     private final Host host;
     private final RandomGenerator random;
     private final List<Row> sent;
@@ -62,9 +65,7 @@ final class Payer implements Agent {
         String reference = String.valueOf(index);
         return client().transfer(new TransferBatch(reference, List.of(sent.get(index))), _ -> {})
                 .thenApply(result -> {
-                    if (result.failures().isEmpty()) {
-                        confirmed.add(reference);
-                    }
+                    (result.failures().isEmpty() ? confirmed : failed).add(reference);
                     return result;
                 });
     }

@@ -1,5 +1,10 @@
 package kestrel.simulator;
 
+import kestrel.protocol.operate.SetWitness;
+import kestrel.protocol.operate.SetFrozen;
+import java.util.Comparator;
+import java.util.Collections;
+import java.util.Arrays;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -38,14 +43,16 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One seed's story of a venue that goes on running while two others, restored from backups of different moments, race to claim its witness. Members
- * die, and the witness comes and goes. Nothing is confirmed that the witness lacks, only the last claimant records, no reference is
- * paid twice, and the winner's balances end as the deposits less every recorded payout.
+ * die, and the witness comes and goes, and loses records. Nothing is confirmed that the witness lacks, only the last claimant records, no
+ * reference is paid twice or after it has failed, and the winner's balances end as the deposits less every recorded payout. At last
+ * the witness may be lost, and another restore books by hand.
  */
 public final class Rivals {
     private static final Duration PATIENCE = Duration.ofSeconds(60);
     private static final Duration GLANCE = Duration.ofMillis(5);
     private static final String PLACE = "witness";
     private static final long FUNDS = 1_000_000;
+    private static final int HUGE_PARTS = 64;
 
     private record Rival(long history, SimSite site, Payer payer) {}
 
@@ -62,6 +69,12 @@ public final class Rivals {
     private PayoutCursor cursor = new PayoutCursor(PLACE, 0, 0);
     private Claim lastClaim = new Claim(History.UNKNOWN, 0);
     private boolean raging = true;
+
+    /** By reference, the number of the record that has its payout. */
+    private final Map<String, Long> recordNumbers = new TreeMap<>();
+
+    /** By path, the contents of the records that the witness has been made to lose. */
+    private final Map<String, byte[]> lost = new TreeMap<>();
 
     private Rivals(long seed, Run.@Nullable Trace trace) {
         world = new World(seed);
@@ -115,7 +128,7 @@ public final class Rivals {
     }
 
     private Rival startPaying() {
-        Rival first = start(History.FIRST, null);
+        Rival first = start(History.FIRST, null, witness);
         deposit(first);
         first.payer.setSending(true);
         await("the first venue to pay", () -> !first.payer.confirmed.isEmpty());
@@ -130,9 +143,13 @@ public final class Rivals {
         runFor(Dice.millis(random, 0, 1000));
         SimBackup later = first.site.backUp();
         int sentBeforeLater = sent.size();
+        failForReasonsThatARestoreUndoes(first);
         runFor(Dice.millis(random, 0, 1000));
+        if (random.nextBoolean()) {
+            loseRecords(first);
+        }
 
-        List<Rival> restored = List.of(start(7, earlier), start(8, later));
+        List<Rival> restored = List.of(start(7, earlier, witness), start(8, later, witness));
         restored.forEach(rival -> rival.payer.setSending(true));
         while (lastClaim.history() == History.FIRST) {
             // Both are asked to open at once, and neither to pass the other's claim.
@@ -163,6 +180,68 @@ public final class Rivals {
             }
         }
         reckon(winner);
+        if (random.nextInt(3) == 0) {
+            bookByHand(earlier);
+        }
+    }
+
+    private void failForReasonsThatARestoreUndoes(Rival rival) {
+        var _ = answer(() -> rival.payer.client().operate(new SetFrozen(Payer.ACCOUNTS, true)));
+        sent.add(new Row(Payer.ACCOUNTS, 0, -1));
+        int index = sent.size() - 1;
+        require(!answer(() -> rival.payer.withdraw(index)).failures().isEmpty(), "a frozen account has withdrawn");
+        var _ = depositHuge(rival, "to the brim", 2 * HUGE_PARTS);
+        require(!depositHuge(rival, "over the brim", 1).failures().isEmpty(), "an asset's total has overflowed");
+    }
+
+    private TransferBatch.Result depositHuge(Rival rival, String reference, int rows) {
+        List<Row> all = Collections.nCopies(rows, new Row(Payer.ACCOUNTS + 1, 1, Long.MAX_VALUE / HUGE_PARTS));
+        return answer(() -> rival.payer.client().transfer(new TransferBatch(reference, all), _ -> {}));
+    }
+
+    /** Takes some that the venue has read, and keeps that from putting them back until the others have had time to claim. */
+    private void loseRecords(Rival rival) {
+        long last = recordNumbers.getOrDefault(rival.payer.confirmed.getLast(), 0L) - 1;
+        for (long number = Math.max(2, last - random.nextInt(40)); number <= last; number++) {
+            String name = "/" + number + ".record";
+            for (String path : witness.files("")) {
+                if (path.endsWith(name)) {
+                    lost.put(path, witness.readAll(path));
+                    witness.deleteFromOutside(path);
+                }
+            }
+        }
+        rival.site.setWitness(WitnessMount.State.FAILING);
+        world.after(Dice.millis(random, 0, 8000).toNanos(), () -> rival.site.setWitness(WitnessMount.State.MOUNTED));
+    }
+
+    /** Custody has paid all that the old witness has, so the new one may tell it to pay nothing else. */
+    private void bookByHand(SimBackup backup) {
+        SimDisk newWitness = new SimDisk(world.newRandom());
+        rivals.forEach(rival -> rival.site.setWitness(WitnessMount.State.FAILING));
+        Rival rival = start(9, backup, newWitness);
+        rivals.remove(rival);
+        var _ = answer(() -> rival.payer.client().operate(new SetWitness("new", lastClaim.epoch() + 1)));
+        deposit(rival);
+        recorded.keySet().stream()
+                .map(Integer::valueOf)
+                .sorted(Comparator.reverseOrder())
+                .limit(10)
+                .forEach(index -> {
+                    TransferBatch.Result result = answer(() -> rival.payer.withdraw(index));
+                    require(
+                            result.isOnlyBooked() || result.repeated() > 0,
+                            "the answer to the booking of withdrawal " + index + " confirms a new payout");
+                });
+        PayoutFiles newFiles = new PayoutFiles(_ -> newWitness, blueprint.spec().id());
+        var _ = read(newFiles, new PayoutCursor("new", 0, 0), record -> {
+            if (record.content() instanceof Paid paid) {
+                paid.payouts()
+                        .forEach(payout -> require(
+                                payout.source().isOnlyBooked() || payout.id().history() == History.FIRST,
+                                "custody pays withdrawal " + payout.source().reference() + " again"));
+            }
+        });
     }
 
     /** Returns false if the rival's log has a withdrawal that was never recorded, from an account that the other has paid from. */
@@ -190,7 +269,7 @@ public final class Rivals {
                         .anyMatch(paid -> paid.id().history() == history && paid.account() == unrecorded.account()));
     }
 
-    private Rival start(long history, @Nullable SimBackup backup) {
+    private Rival start(long history, @Nullable SimBackup backup, SimDisk storage) {
         ClusterSpec spec = blueprint.spec();
         List<ProcessSpec> processes = spec.processes().stream()
                 .map(process ->
@@ -199,12 +278,12 @@ public final class Rivals {
         ClusterSpec own = new ClusterSpec(spec.id(), "secret " + history, processes, spec.tuning());
         SimSite site = backup == null
                 ? new SimSite(
-                        world, blueprint, own, witness, mount -> new SiteSpec(_ -> mount, History.UNKNOWN, null, true))
+                        world, blueprint, own, storage, mount -> new SiteSpec(_ -> mount, History.UNKNOWN, null, true))
                 : new SimSite(
                         world,
                         blueprint,
                         own,
-                        witness,
+                        storage,
                         mount -> new SiteSpec(_ -> mount, history, null, true),
                         disks -> backup.restore(own, history, member -> Objects.requireNonNull(disks.get(member))));
         rivals.add(new Rival(history, site, new Payer(world, String.valueOf(history), site.gateways(), sent)));
@@ -238,6 +317,10 @@ public final class Rivals {
         raging = false;
         rivals.forEach(rival -> rival.payer.setSending(false));
         runFor(Duration.ofSeconds(1));
+        await("the lost records to be put back", () -> lost.keySet().stream().allMatch(witness::exists));
+        require(
+                !depositHuge(winner, "over the brim", 1).failures().isEmpty(),
+                "the rerun of a deposit that had failed has moved money");
         for (int index = 0; index < sent.size(); index++) {
             int retried = index;
             boolean wasPaid = recorded.containsKey(String.valueOf(index));
@@ -288,26 +371,40 @@ public final class Rivals {
     }
 
     private void judge() {
-        for (boolean isAtEnd = false; !isAtEnd; ) {
-            WitnessRequest.Report report = files.run(new WitnessRequest(cursor, null), 0);
-            require(report.trouble().isEmpty(), report.trouble());
-            report.records().forEach(this::take);
-            isAtEnd = report.isAtEnd();
-        }
+        lost.forEach((path, bytes) -> require(
+                !witness.exists(path) || Arrays.equals(witness.readAll(path), bytes),
+                "another record was written in the place of " + path));
+        cursor = read(files, cursor, this::take);
         for (Rival rival : rivals) {
+            rival.payer.failed.forEach(reference -> require(
+                    !recorded.containsKey(reference), "withdrawal " + reference + " was both failed and paid"));
             rival.payer.confirmed.forEach(reference -> require(
                     recorded.containsKey(reference),
                     "history " + rival.history + " confirmed withdrawal " + reference + " before it was recorded"));
         }
     }
 
+    private static PayoutCursor read(PayoutFiles log, PayoutCursor from, Consumer<PayoutRecord> reader) {
+        PayoutCursor at = from;
+        for (boolean isAtEnd = false; !isAtEnd; ) {
+            WitnessRequest.Report report = log.run(new WitnessRequest(at, null, true, null), 0);
+            require(report.trouble().isEmpty(), report.trouble());
+            for (PayoutRecord record : report.records()) {
+                reader.accept(record);
+                at = at.after(record);
+            }
+            isAtEnd = report.isAtEnd();
+        }
+        return at;
+    }
+
     private void take(PayoutRecord record) {
-        cursor = cursor.after(record);
         if (record.content() instanceof Claim claim) {
             require(claim.epoch() > lastClaim.epoch(), "an epoch did not rise");
             lastClaim = claim;
         } else if (record.content() instanceof Paid(long history, List<Payout> payouts, var _)) {
             require(history == lastClaim.history(), "history " + history + " paid after it was superseded");
+            payouts.forEach(payout -> recordNumbers.put(payout.source().reference(), record.number()));
             payouts.forEach(payout -> require(
                     recorded.put(payout.source().reference(), payout) == null,
                     "withdrawal " + payout.source().reference() + " was paid twice"));

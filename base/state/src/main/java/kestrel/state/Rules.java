@@ -203,6 +203,16 @@ public final class Rules {
         return reach(Rulebook.V0_7);
     }
 
+    /** A shard clears expired orders out of every kind of taker's way, and no fill of any kind passes an expiry time. */
+    public boolean checkExpiryAtEveryFill() {
+        return reach(Rulebook.V0_8);
+    }
+
+    /** A replace that may have been meant for an {@code oco} before its trigger does not move it afterwards. */
+    public boolean keepTriggeredOcosInPlace() {
+        return reach(Rulebook.V0_8);
+    }
+
     /** Each transfer has an id, and a venue that is no test confirms only the withdrawals that its witness has. */
     public boolean recordPayouts() {
         return reach(Rulebook.V0_7);

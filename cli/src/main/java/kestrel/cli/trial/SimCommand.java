@@ -100,6 +100,10 @@ public final class SimCommand implements Runnable {
                     "All of that traffic, with halts and changes of breakers. With --fix, the quotes are MassQuotes.")
     boolean withEverything;
 
+    /** It keeps the books thin, so it is no part of {@code --everything}. Use both after adding an order type (journal/expiry-at-the-fill.md). */
+    @Option(names = "--expiries", description = "Have most orders expire together, four times a second.")
+    boolean withExpiries;
+
     /**
      * It finds formats and rules on which two releases disagree, and is off since it needs a second build
      * (journal/rolling-upgrades.md). Use it before a release.
@@ -203,6 +207,7 @@ public final class SimCommand implements Runnable {
             case OCO -> withOco;
             case ICEBERGS -> withIcebergs;
             case TRAILS -> withTrails;
+            case EXPIRIES -> withExpiries;
             case HALTS, MASS_QUOTES -> false;
         });
         return features;

@@ -276,7 +276,7 @@ final class FakeVenue {
                 order.clientOrderId(),
                 order.pair(),
                 order.side(),
-                new OrderState("", order.price(), order.total(), order.total() - order.open(), 0),
+                new OrderState("", order.price(), order.total(), order.total() - order.open(), 0, order.conditions()),
                 0,
                 0,
                 order.level()))));

@@ -94,6 +94,22 @@ class SweepsTest extends Story {
     }
 
     @Test
+    void aReplaceIsPacedByWhatItsOrderIsAndNotByItsStopPrice() {
+        client.send(sell(1, BTC_USD, PRICE + 1, 100_000).orStopMarket(1, 0));
+        client.send(sell(2, BTC_USD, PRICE + 1, 100_000).withStop(1));
+        client.send(sell(3, BTC_USD, PRICE + 1, 100_000).orStopMarket(1, 0));
+        venue.run();
+
+        client.send(new Request().replace(BOB, 4, BTC_USD, 1, PRICE, 100_000).withStop(2));
+        client.send(new Request().replace(BOB, 5, BTC_USD, 2, PRICE, 100_000));
+        long last = client.send(new Request().replace(BOB, 6, BTC_USD, 3, PRICE, 20_000).withStop(2));
+        venue.turn(0);
+
+        assertThat(client.unanswered.keySet()).containsExactly(last);
+        venue.run();
+    }
+
+    @Test
     void afterASweepThatTookLongTheNextWaitsAsLongAgain() {
         client.send(sell(1, BTC_USD, PRICE, 100_000));
         long second = client.send(new Request().limit(BOB, 2, BTC_USD, Side.SELL, TimeInForce.FOK, PRICE, 20_000));

@@ -164,7 +164,7 @@ final class Cascade {
     private void enterFirst() {
         boolean expiredLeft = expiries.endDue();
         int stop = waiting.firstQueued(pair);
-        if (stop == NONE) {
+        if (stop == NONE || (expiredLeft && expiries.endInsteadOfEntering(stop))) {
             return;
         }
         waiting.read(stop, entering).trigger();

@@ -3,6 +3,7 @@ package kestrel.matching;
 import static kestrel.state.RecordTable.NONE;
 
 import kestrel.protocol.Action;
+import kestrel.protocol.Intent;
 import kestrel.protocol.Ladder;
 import kestrel.protocol.OrderField;
 import kestrel.protocol.Removal;
@@ -12,6 +13,7 @@ import kestrel.protocol.TimeInForce;
 import kestrel.state.Deadlines;
 import kestrel.state.Invariant;
 import kestrel.state.PairRegistry;
+import kestrel.state.Rules;
 
 /**
  * Ends the orders whose time has come, before any request can meet them. When many are due at once, a request waits only
@@ -24,16 +26,27 @@ final class Expiries {
     private final WaitingStops stops;
     private final Deadlines deadlines;
     private final Matcher matcher;
+    private final Rules rules;
     private final WorkBudget budget;
+    private final RestingOrder makers;
     private final Request removal = new Request();
     private long nowMicros;
     private int unasked;
 
-    Expiries(PairRegistry pairs, Books books, Extras extras, WaitingStops stops, Matcher matcher, WorkBudget budget) {
+    Expiries(
+            PairRegistry pairs,
+            Books books,
+            Extras extras,
+            RestingOrder resting,
+            Matcher matcher,
+            Rules rules,
+            WorkBudget budget) {
         this.pairs = pairs;
         this.books = books;
         this.extras = extras;
-        this.stops = stops;
+        stops = extras.waiting;
+        makers = resting.another();
+        this.rules = rules;
         deadlines = extras.expiries;
         this.matcher = matcher;
         this.budget = budget;
@@ -68,22 +81,37 @@ final class Expiries {
 
     /** Ends those that the request could meet. Returns false if the entry is full before that is done. */
     boolean clearWayFor(Request request) {
-        if (request.isOfLadder()) {
-            return !request.placesLevels()
-                    || (clearFront(request.pair, Side.BUY) && clearFront(request.pair, Side.SELL));
+        boolean endsItself = request.action == Action.REMOVE && request.removal == Removal.EXPIRY_TIMER;
+        if (request.action != Action.NEW && !request.isOfLadder() && !endsItself) {
+            endIfDue(request.account, request.target);
         }
-        if (request.action != Action.NEW) {
-            int target = books.find(request.account, request.target);
-            boolean endsItself = request.action == Action.REMOVE && request.removal == Removal.EXPIRY_TIMER;
-            if (target != NONE && !endsItself && isDue(target)) {
-                end(target);
-            }
-            int stop = stops.find(request.account, request.target);
-            if (stop != NONE && !endsItself && deadlines.isDue(request.account, request.target, nowMicros)) {
-                endStop(stop);
-            }
+        boolean isExact = rules.checkExpiryAtEveryFill();
+        boolean targetWaits = isExact ? books.find(request.account, request.target) == NONE : request.isStop();
+        return switch (Intent.of(request, targetWaits)) {
+            case WAITS, REMOVES -> true;
+            case QUOTES -> clearFront(request.pair, Side.BUY) && clearFront(request.pair, Side.SELL);
+            case TAKES_LOTS -> clearBookFor(request, request.tif == TimeInForce.POST_ONLY ? 1 : request.quantity);
+            case TAKES_BY_AMOUNT -> !isExact || clearBookFor(request, mostLotsOf(request));
+        };
+    }
+
+    /** Ends a stop whose turn to enter comes after its expiry time, and returns whether it did. */
+    boolean endInsteadOfEntering(int stop) {
+        return rules.checkExpiryAtEveryFill() && endIfDue(stops.account(stop), stops.clientOrderId(stop));
+    }
+
+    private boolean endIfDue(long account, long id) {
+        boolean isDue = deadlines.isDue(account, id, nowMicros);
+        if (isDue) {
+            end(account, id);
         }
-        return request.cancels() || (request.isStop() && !request.isTriggered()) || clearBookFor(request);
+        return isDue;
+    }
+
+    /** No ask is cheaper than the best. One lot at least, since the order is judged by the best ask even if it can pay for none. */
+    private long mostLotsOf(Request buy) {
+        long best = Math.max(1, books.bestPrice(buy.pair, Side.SELL));
+        return Math.max(1, buy.locked / pairs.get(buy.pair).tickLotUnits() / best);
     }
 
     /** A level asks only whether it reaches the best order. */
@@ -107,10 +135,10 @@ final class Expiries {
         return true;
     }
 
-    private boolean clearBookFor(Request request) {
+    private boolean clearBookFor(Request request, long lots) {
         Side side = request.side;
         long limit = request.price;
-        long wanted = request.tif == TimeInForce.POST_ONLY ? 1 : request.quantity;
+        long wanted = lots;
         int live = 0;
         int target = request.action == Action.NEW ? NONE : books.find(request.account, request.target);
         long firm = target == NONE ? request.get(OrderField.FIRM) : books.firm(target);
@@ -139,10 +167,10 @@ final class Expiries {
         return true;
     }
 
+    /** The lots that a taker gets before it meets the next order. */
     private long firstPart(int order) {
-        return Traits.has(books.traits(order), Traits.ICEBERG)
-                ? extras.icebergs.shownLots(books.account(order), books.clientOrderId(order), books.open(order))
-                : books.open(order);
+        RestingOrder maker = makers.read(order);
+        return rules.checkExpiryAtEveryFill() ? Math.min(maker.shownLots(), maker.tradableLots()) : maker.shownLots();
     }
 
     private boolean isDue(int order) {
@@ -150,11 +178,15 @@ final class Expiries {
     }
 
     private void endFirst() {
-        int order = books.find(deadlines.firstKeyA(), deadlines.firstKeyB());
+        end(deadlines.firstKeyA(), deadlines.firstKeyB());
+    }
+
+    private void end(long account, long id) {
+        int order = books.find(account, id);
         if (order != NONE) {
             end(order);
         } else {
-            endStop(stops.find(deadlines.firstKeyA(), deadlines.firstKeyB()));
+            endStop(stops.find(account, id));
         }
     }
 

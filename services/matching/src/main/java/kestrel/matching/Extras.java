@@ -8,10 +8,12 @@ import kestrel.protocol.Request;
 import kestrel.protocol.Rulebook;
 import kestrel.protocol.Trade;
 import kestrel.state.Deadlines;
+import kestrel.state.Invariant;
 import kestrel.state.Lookahead;
 import kestrel.state.Memory;
 import kestrel.state.OrderNotes;
 import kestrel.state.PartFills;
+import kestrel.state.RecordTable;
 import kestrel.state.Rules;
 
 /**
@@ -26,6 +28,9 @@ final class Extras {
     final WaitingStops waiting;
     final Icebergs icebergs;
 
+    /** The stop price that each {@code oco} had as it was triggered. */
+    private final RecordTable passedStops;
+
     private final OrderNotes notes;
     private final TargetState described = new TargetState();
     private final PartFills plainFills;
@@ -38,6 +43,7 @@ final class Extras {
         plainFills = new PartFills(memory);
         waiting = new WaitingStops(memory.addedIn(Rulebook.V0_7), expiries);
         icebergs = new Icebergs(memory.addedIn(Rulebook.V0_7));
+        passedStops = memory.addedIn(Rulebook.V0_8).newTable(1);
     }
 
     Lookahead lookahead() {
@@ -66,6 +72,20 @@ final class Extras {
         }
     }
 
+    /** For an {@code oco} that enters again, and so has been added before. Returns its traits from now on. */
+    int addTriggered(Request oco, int traits) {
+        if (!rules.keepTriggeredOcosInPlace()) {
+            return traits;
+        }
+        passedStops.set(passedStops.insert(oco.account, oco.clientOrderId), 0, oco.stopPrice());
+        return traits | Traits.WAS_OCO;
+    }
+
+    /** For an order with {@link Traits#WAS_OCO}. */
+    long passedStopPrice(long account, long clientOrderId) {
+        return passedStops.get(passedStops.find(account, clientOrderId), 0);
+    }
+
     void remove(long account, long clientOrderId, int traits, boolean hasTraded) {
         if (Traits.has(traits, Traits.TRACKED)) {
             notes.remove(notes.find(account, clientOrderId));
@@ -79,6 +99,8 @@ final class Extras {
             waiting.remove(waiting.find(account, clientOrderId));
         } else if (Traits.has(traits, Traits.ICEBERG)) {
             icebergs.remove(account, clientOrderId);
+        } else if (Traits.has(traits, Traits.WAS_OCO)) {
+            passedStops.remove(passedStops.find(account, clientOrderId));
         }
     }
 
@@ -92,7 +114,9 @@ final class Extras {
     }
 
     boolean isDue(long account, long clientOrderId, int traits, long nowMicros) {
-        return Traits.has(traits, Traits.EXPIRES) && expiries.isDue(account, clientOrderId, nowMicros);
+        return Traits.has(traits, Traits.EXPIRES)
+                && expiries.isDue(nowMicros)
+                && expiries.isDue(account, clientOrderId, nowMicros);
     }
 
     boolean isDue(Books books, int order, long nowMicros) {
@@ -105,11 +129,17 @@ final class Extras {
     }
 
     /**
-     * Counts a trade for one of its orders, and returns the value of all that order's fills.
+     * Counts a trade for one of its orders, and returns the value of all that order's fills. Both orders of every trade pass here,
+     * whatever their types, so this is where none gets past its expiry time.
      *
+     * @param micros the trade's time
      * @param goesOn whether the order may be described again
      */
-    long addFill(long account, long clientOrderId, int traits, long filledBefore, Trade trade, boolean goesOn) {
+    long addFill(
+            long account, long clientOrderId, int traits, long filledBefore, Trade trade, long micros, boolean goesOn) {
+        Invariant.check(
+                !(isDue(account, clientOrderId, traits, micros) && rules.checkExpiryAtEveryFill()),
+                "no order trades at or after its expiry time");
         if (Traits.has(traits, Traits.TRACKED)) {
             return notes.addFill(notes.find(account, clientOrderId), trade.price, trade.quantity);
         } else if (!keepsTotals()) {

@@ -277,7 +277,7 @@ final class Matcher {
             targetState.isRepeated = true;
         }
         Conditions before = order.conditions();
-        if (changesType(request, before)) {
+        if (changesType(request, before) || undoesTrigger(request, order)) {
             return Outcome.WRONG_TYPE;
         } else if (openLots <= 0) {
             takeOff(pair, order, Outcome.CANCELLED, request.locked);
@@ -312,6 +312,17 @@ final class Matcher {
         return replace.price == 0
                 || asked.displayLots() != 0
                 || (before.stopLimitPrice() == 0 && asked.stopLimitPrice() != 0);
+    }
+
+    /**
+     * Whether a replace may have been meant for an {@code oco} that has since been triggered. Any such replace has a price on the
+     * take-profit's side of the stop price, and would move the stop-loss there.
+     */
+    private boolean undoesTrigger(Request replace, RestingOrder order) {
+        return order.has(Traits.WAS_OCO)
+                && replace.price != order.price
+                && Conditions.ofStop(extras.passedStopPrice(order.account, order.key))
+                        .isOnItsSideOf(replace.side, replace.price);
     }
 
     /** For a replace that does more than lower its order's quantity. */

@@ -110,7 +110,7 @@ public final class MatchingMachine implements DerivedMachine {
                 resting);
         matcher = new Matcher(
                 pairs, books, extras, taker, quoting, protection, stops, publicIds, phases, rules, results, resting);
-        expiries = new Expiries(pairs, books, extras, waiting, matcher, budget);
+        expiries = new Expiries(pairs, books, extras, resting, matcher, rules, budget);
         cascade =
                 new Cascade(pairs, waiting, books, resting, stops, matcher, expiries, limits, phases, budget, results);
         PriceSearch search = new PriceSearch(added, books.levels());

@@ -177,8 +177,8 @@ final class RestingOrder {
     }
 
     /** Counts a trade before the order is filled, and returns the value of all its fills. */
-    long count(Trade trade) {
-        return extras.addFill(account, key, traits, total - open, trade, open > trade.quantity);
+    long count(Trade trade, long micros) {
+        return extras.addFill(account, key, traits, total - open, trade, micros, open > trade.quantity);
     }
 
     /** Returns whether that was all of it, so that it has left the book. */

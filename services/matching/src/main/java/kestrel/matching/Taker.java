@@ -167,6 +167,7 @@ final class Taker {
         unspendableUnits = unspendableUnits(request);
         if (entersAgain(request)) {
             openLots -= request.get(OrderField.FILLED_LOTS);
+            traits = extras.addTriggered(request, traits);
         } else if (Traits.has(traits, Extras.ANY)) {
             extras.add(request, traits);
         }
@@ -214,7 +215,7 @@ final class Taker {
     void resume(Pair pair, Request request) {
         cutShort = false;
         unspendableUnits = unspendableUnits(request);
-        // A fok cannot stop halfway, and was only begun if nothing that it needs later can expire.
+        // A fok cannot stop halfway, and was only begun if neither it nor anything that it needs later can expire.
         boolean watchesExpiries = rules.expireBetweenPieces() && !isFok(request);
         if (watchesExpiries && extras.isDue(request.account, request.order(), traits, nowMicros)) {
             expire(request, Detail.DEADLINE);
@@ -243,10 +244,13 @@ final class Taker {
     /**
      * Trades what it can of the order, and then rests or ends it, unless the entry is full first.
      *
-     * @param watchesExpiries for a later piece. A removal cannot come amid a request's events, so a maker that has expired
-     *     since the first piece ends the order
+     * <p>A removal cannot come amid a request's events, so a maker that has expired ends the order. {@link Expiries} has cleared the
+     * way, so that is one whose time has come since the first piece.
+     *
+     * @param isLaterPiece of an order that may stop halfway. The rules before 0.8 looked at expiry times only then
      */
-    private void sweep(Pair pair, Request request, boolean watchesExpiries) {
+    private void sweep(Pair pair, Request request, boolean isLaterPiece) {
+        boolean watchesExpiries = isLaterPiece || rules.checkExpiryAtEveryFill();
         Side side = request.side;
         int tradesBefore = trades;
         for (int met = 0; openLots > 0; met++) {
@@ -449,13 +453,14 @@ final class Taker {
         lockedUnits -= paid + trade.takerReleased;
         Invariant.check(lockedUnits >= 0, "an order's lock pays for its fills");
         long takerFilled = filledLots(request);
-        long makerValue = maker.count(trade);
+        long makerValue = maker.count(trade, nowMicros);
         long takerValue = extras.addFill(
                 request.account,
                 request.order(),
                 traits,
                 takerFilled - lots,
                 trade,
+                nowMicros,
                 openLots > 0 || targetState.wanted);
         if (rules.keepTotals()) {
             trade.totals.set(maker.filledAfter(lots), makerValue, takerFilled, takerValue);
@@ -626,11 +631,13 @@ final class Taker {
         return trades + ownOrders != mostVisits && !mayExpireFirst(maker) && countMaker(own);
     }
 
-    /** Whether a {@code fok} would meet this maker only in a later piece, whose time nobody knows yet. */
+    /** Whether a {@code fok} or this maker may have expired when they meet. Nobody knows the time of a later piece yet. */
     private boolean mayExpireFirst(int maker) {
-        return budget.isEnoughForOne(trades + ownOrders)
-                && Traits.has(books.traits(maker), Traits.EXPIRES)
-                && rules.expireBetweenPieces();
+        if (!budget.isEnoughForOne(trades + ownOrders)) {
+            return extras.isDue(books, maker, nowMicros) && rules.checkExpiryAtEveryFill();
+        }
+        return (Traits.has(books.traits(maker), Traits.EXPIRES) && rules.expireBetweenPieces())
+                || (Traits.has(traits, Traits.EXPIRES) && rules.checkExpiryAtEveryFill());
     }
 
     private static boolean mayRest(Request request) {

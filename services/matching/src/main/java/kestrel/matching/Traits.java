@@ -25,6 +25,9 @@ final class Traits {
     static final int FIRM = 1 << 9;
     static final int ANY_TERMS = FEE_CLASS | FIRM;
 
+    /** It is an {@code oco} that has entered again, and {@link Extras} has the stop price that it had. */
+    static final int WAS_OCO = 1 << 10;
+
     private static final int SELF_TRADE_SHIFT = 3;
     private static final int SELF_TRADE_MASK = 3;
     private static final SelfTrade[] SELF_TRADES = SelfTrade.values();

@@ -105,7 +105,9 @@ final class Uncross {
                 larger.usesUpItsPart(lots) && staysAfterLastTrade(larger, maker.open > lots ? taker : maker);
         trade.nextPartId = showsNextPart ? publicIds.countOut(pair, pairs.lastPairSeq(pair.id())) : 0;
         trade.nextPartIsTakers = showsNextPart && taker.open > lots;
-        trade.totals.set(maker.filledAfter(lots), maker.count(trade), taker.filledAfter(lots), taker.count(trade));
+        long makerValue = maker.count(trade, trade.uncrossMicros);
+        long takerValue = taker.count(trade, trade.uncrossMicros);
+        trade.totals.set(maker.filledAfter(lots), makerValue, taker.filledAfter(lots), takerValue);
         OrderState takerState = taker.describeAfter(lots);
         OrderState makerState = maker.describeAfter(lots);
         writeStates(takerState, makerState);

@@ -30,6 +30,7 @@ import kestrel.state.Memory;
 import kestrel.state.MemoryImage;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -53,6 +54,7 @@ class BoundedWorkTest {
 
     // Of the last slice, and the entries that it took.
     private final List<Outcome> outcomes = new ArrayList<>();
+    private final List<Long> prices = new ArrayList<>();
     private int trades;
     private int expired;
     private int mostEventsInEntry;
@@ -144,6 +146,60 @@ class BoundedWorkTest {
         assertThat(trades).isEqualTo(1);
         assertThat(shard.openOrders()).isGreaterThan(10_000);
         assertThat(mostEventsInEntry).isLessThan(12_000);
+    }
+
+    /** After one live order at 9, each wants two more lots. Under the rules of 0.7 the first two met the orders that had expired, and must replay so. */
+    @ParameterizedTest
+    @CsvSource({
+        "amount,V0_7,10", "oco,V0_7,10", "amount,V0_8,11", "oco,V0_8,11", "market,V0_8,11", "replace,V0_8,11", "stop,V0_8,11"
+    })
+    void whenManyOrdersExpireEveryKindOfTakerPassesThem(String kind, Rulebook rules, long price) {
+        start(rules);
+        Request resting = order(TAKER, BUY, TimeInForce.GTC, 5, 2);
+        send(kind.equals("oco") ? resting.orStopLimit(50, 5) : resting);
+        rest(10_000, _ -> order(MAKER, SELL, TimeInForce.GTC, 10, 1).with(EXPIRING));
+        send(order(MAKER, SELL, TimeInForce.GTC, 11, 2), order(MAKER, SELL, TimeInForce.GTC, 9, 1));
+        send(kind.equals("stop") ? order(TAKER, BUY, TimeInForce.IOC, 11, 2).withStop(9) : bid(1));
+        Request taker = switch (kind) {
+            case "amount" -> new Request().buyFor(TAKER, ++lastId, 0, 31);
+            case "market" -> new Request().market(TAKER, ++lastId, 0, BUY, 3, 31);
+            case "stop" -> order(TAKER, BUY, TimeInForce.IOC, 9, 1);
+            default -> new Request().replace(TAKER, ++lastId, 0, resting.clientOrderId, 11, 3);
+        };
+        taker.locked = 31;
+        apply(slice -> slice.pair(new Pair(0, "A-B", 0, 1, 1, 1, 0, 0, 5000, 0)));
+        micros = EXPIRY_MICROS;
+
+        send(kind.equals("oco") ? taker.withStop(50) : taker);
+
+        assertThat(prices).containsOnly(9L, price);
+    }
+
+    @Test
+    void aFokStopThatCanExpireTradesOnlyInOnePiece() {
+        start();
+        int piece = WorkBudget.TRADES_PER_ENTRY;
+        rest(2 * piece, _ -> bid(10));
+        send(
+                sell(TimeInForce.FOK, piece + 1L).with(EXPIRING).withStop(10),
+                sell(TimeInForce.FOK, piece).with(EXPIRING).withStop(10));
+
+        send(sell(TimeInForce.IOC, 1));
+
+        assertThat(outcomes).containsExactly(Outcome.FILLED, Outcome.WORK_LIMIT, Outcome.FILLED);
+        assertThat(limitsMet).containsExactly("MAKER_EXPIRY");
+    }
+
+    @Test
+    void aStopThatHasExpiredAmongManyOrdersIsNotTriggered() {
+        start();
+        rest(10_000, _ -> bid(5).with(RequestOptions.NONE.withExpiry(EXPIRY_MICROS - 1)));
+        send(bid(10), sell(TimeInForce.IOC, 1).with(EXPIRING).withStop(10));
+        micros = EXPIRY_MICROS;
+
+        send(sell(TimeInForce.IOC, 1));
+
+        assertThat(outcomes).as("the stop ends by a removal").containsExactly(Outcome.FILLED);
     }
 
     @Test
@@ -303,8 +359,12 @@ class BoundedWorkTest {
     }
 
     private void start() {
+        start(Rulebook.LATEST);
+    }
+
+    private void start(Rulebook rules) {
         apply(slice -> {
-            slice.beginRules(Rulebook.LATEST);
+            slice.beginRules(rules);
             slice.pair(PAIR);
         });
     }
@@ -333,6 +393,7 @@ class BoundedWorkTest {
 
     private void send(Request... requests) {
         outcomes.clear();
+        prices.clear();
         trades = 0;
         expired = 0;
         mostEventsInEntry = 0;
@@ -363,7 +424,10 @@ class BoundedWorkTest {
         int events = 0;
         for (; results.hasNext(); events++) {
             LaneRecord kind = results.next();
-            trades += kind == LaneRecord.TRADE ? 1 : 0;
+            if (kind == LaneRecord.TRADE) {
+                trades++;
+                prices.add(results.trade.price);
+            }
             expired += kind == LaneRecord.REQUEST && results.request.isMadeByShard() ? 1 : 0;
             if (kind == LaneRecord.DONE && results.subject == Subject.REQUEST) {
                 outcomes.add(results.outcome);

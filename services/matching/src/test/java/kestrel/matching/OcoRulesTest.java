@@ -107,6 +107,26 @@ class OcoRulesTest {
     }
 
     @Test
+    void aReplaceThatWasMeantForTheTakeProfitDoesNotMoveTheStopLoss() {
+        place(order(SELL, 5, 105).orStopLimit(98, 97));
+        tradeAt(98);
+
+        assertThat(desk.send(replace(SELL, 4, 105), 0)).containsExactly("#102 wrong_type");
+        assertThat(desk.send(replace(SELL, 5, 99), 0)).containsExactly("#103 wrong_type");
+        assertThat(desk.limit(1, BUY, 9, 97)).startsWith("5@97 with #101");
+    }
+
+    @Test
+    void onceTriggeredItTakesItsOwnPriceAndThoseThatNoOcoCouldHave() {
+        place(order(BUY, 5, 95).orStopLimit(102, 101));
+        tradeAt(102);
+
+        assertThat(desk.send(replace(BUY, 4, 101), 0)).endsWith("#102 applied");
+        assertThat(desk.send(replace(BUY, 4, 102), 4)).endsWith("#103 applied");
+        assertThat(desk.send(replace(BUY, 4, 95), 0)).containsExactly("#104 wrong_type");
+    }
+
+    @Test
     void itExpiresBeforeAndAfterItIsTriggered() {
         desk.with(RequestOptions.NONE.withExpiry(2000));
         place(order(SELL, 1, 105).orStopLimit(98, 110));

@@ -66,6 +66,9 @@ final class ReferenceShard {
 
         final long displayLots;
 
+        /** Of an oco that has entered again. */
+        final long passedStopPrice;
+
         final SelfTrade selfTrade;
         final long rates;
         final long firm;
@@ -99,6 +102,7 @@ final class ReferenceShard {
         Order(Request request) {
             isTracked = request.isTracked();
             displayLots = request.displayLots();
+            passedStopPrice = request.isOco() && request.isTriggered() ? request.stopPrice() : 0;
             filled = request.get(OrderField.FILLED_LOTS);
             value = request.get(OrderField.FILLED_VALUE);
             spare = request.isOco() && request.market && request.side == Side.BUY
@@ -580,7 +584,9 @@ final class ReferenceShard {
 
     private Outcome replace(Order order, Request request) {
         Conditions before = order.conditions();
+        boolean fitsOco = Long.compare(order.passedStopPrice, request.price) == (order.side == Side.BUY ? 1 : -1);
         if ((request.isStop() && !before.isOco())
+                || (order.passedStopPrice != 0 && fitsOco && request.price != order.price)
                 || request.price == 0
                 || (request.displayLots() != 0 && request.displayLots() != order.displayLots)
                 || (request.conditions().stopLimitPrice() != 0 && before.stopLimitPrice() == 0)) {

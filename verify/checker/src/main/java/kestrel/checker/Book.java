@@ -186,7 +186,7 @@ final class Book {
                         || (own ? !cancelsOwn : !reach.includes(price(order), sweptFrom))) {
                     return Outcome.NOT_FILLABLE;
                 }
-                if ((work.met() >= piece && expiresAt(order) != 0) || !work.allows(own)) {
+                if ((work.met() >= piece && eitherExpires(origin, order)) || !work.allows(own)) {
                     return holds(levels, quantity) ? Outcome.WORK_LIMIT : Outcome.NOT_FILLABLE;
                 }
                 sweptFrom = own || sweptFrom != 0 ? sweptFrom : price(order);
@@ -197,7 +197,7 @@ final class Book {
                 order = next(order);
             } while (order != levels.oldest[level]);
             for (Hidden next; (next = behind.poll()) != null; ) {
-                if ((work.met() >= piece && expiresAt(next.order) != 0) || !work.allows(false)) {
+                if ((work.met() >= piece && eitherExpires(origin, next.order)) || !work.allows(false)) {
                     return holds(levels, quantity) ? Outcome.WORK_LIMIT : Outcome.NOT_FILLABLE;
                 }
                 wanted -= countPart(next, displayLots(next.order), behind);
@@ -207,6 +207,10 @@ final class Book {
             }
         }
         return Outcome.NOT_FILLABLE;
+    }
+
+    boolean eitherExpires(Origin taker, int maker) {
+        return taker.expiresAt != 0 || expiresAt(maker) != 0;
     }
 
     /** Returns the lots of one part, and puts the rest at the back. */

@@ -92,6 +92,13 @@ final class Expectations {
         }
     }
 
+    /** By the time that the trade bears, which counts only where the venue's clocks are true. */
+    void checkFillInTime(Request request, long id, long expiresAt, long venueMicros) {
+        if (expiresAt != 0 && venueMicros >= expiresAt && request.sentMicros != 0) {
+            violation(Promise.DEADLINES, request, "traded order " + id + " at or after its expiry time");
+        }
+    }
+
     void checkNotEarly(Request request, long toldMicros, long expiresAt) {
         if (toldMicros != 0 && toldMicros + Options.CLOCK_SLACK_MICROS < expiresAt) {
             violation(Promise.DEADLINES, request, "ended an order as expired before its time");

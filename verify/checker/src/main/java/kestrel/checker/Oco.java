@@ -11,6 +11,9 @@ final class Oco {
     @Nullable
     Stop stop;
 
+    /** Once it has entered again: the stop price that it had. */
+    long passedStopPrice;
+
     /** Zero if it enters again as a market order. */
     long stopLimitPrice;
 

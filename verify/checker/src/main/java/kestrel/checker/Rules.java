@@ -314,7 +314,11 @@ final class Rules {
         boolean isOtherType = (oco == null || stop == null)
                 ? request.hasTrigger() || request.stopLimitPrice != 0
                 : request.price == 0 || (oco.stopLimitPrice == 0 && request.stopLimitPrice != 0);
-        if (isOtherType || (request.displayLots != 0 && request.displayLots != book.displayLots(order))) {
+        // A price that would fit an oco must not undo its trigger.
+        boolean undoesTrigger = oco != null
+                && request.price != book.price(order)
+                && Oco.arePricesInOrder(side, request.price, oco.passedStopPrice);
+        if (isOtherType || undoesTrigger || (request.displayLots != 0 && request.displayLots != book.displayLots(order))) {
             book.touch(order);
             return Outcome.WRONG_TYPE;
         }
@@ -537,6 +541,7 @@ final class Rules {
             held = expect.lockOf(resting);
             spendable = oco.maxSpend == 0 ? held : oco.unspent(pair, origin.filledValue);
             oco.stop = null;
+            oco.passedStopPrice = stop.stopPrice;
             expect.leave(resting);
         }
         effect.reset(entry.account, entry.sentTick, entry.resultTick, entry.resultTick);

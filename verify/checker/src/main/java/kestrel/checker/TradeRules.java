@@ -133,6 +133,8 @@ final class TradeRules {
                     expect.violation(
                             Promise.BREAKER, request, "traded at " + book.price(maker) + ", beyond the breaker");
                 }
+                expect.checkFillInTime(request, id, origin.expiresAt, micros);
+                expect.checkFillInTime(request, book.id(maker), book.expiresAt(maker), micros);
                 traded(request, book.price(maker), micros);
                 trade(request, id, maker, lots, micros);
                 if (action != Action.FOK) {
@@ -329,10 +331,12 @@ final class TradeRules {
         protection.pullDue(change);
     }
 
-    /** Each piece has a time of its own, so the order's next report says when the breaker or the protection was asked. */
+    /** Each piece has a time of its own, so the order's next report says when the breaker, the protection or an expiry time was asked. */
     private long timeOfNextFill(Request request, int maker) {
         boolean hasBreaker = pair.guards().breaker().bps() != 0;
-        Event next = hasBreaker || book.isLevel(maker) ? reports.nextReported(request.account) : null;
+        Event next = hasBreaker || book.isLevel(maker) || book.eitherExpires(origin, maker)
+                ? reports.nextReported(request.account)
+                : null;
         if (next != null && next.kind == Event.Kind.TAKER_FILL && next.pairSeq == request.pairSeq) {
             return next.venueMicros;
         }

@@ -18,9 +18,11 @@ import kestrel.protocol.SelfTrade;
 /** Adds options to one trader's requests, and mixes in mass cancels and repeats. */
 final class ControlMix {
     private static final int RECENT = 16;
+    private static final long SHARED_EXPIRY_MICROS = 250_000;
 
     private final RandomGenerator random;
     private final RequestMix mix;
+    private final boolean sharesExpiries;
 
     /** The latest requests marked once. */
     private final List<Request> marked = new ArrayList<>();
@@ -28,7 +30,8 @@ final class ControlMix {
     private final Set<Long> accepted = new HashSet<>();
     private final ArrayDeque<Request> next = new ArrayDeque<>();
 
-    ControlMix(RandomGenerator random, RequestMix mix) {
+    ControlMix(RandomGenerator random, RequestMix mix, boolean sharesExpiries) {
+        this.sharesExpiries = sharesExpiries;
         this.random = random;
         this.mix = mix;
     }
@@ -99,6 +102,9 @@ final class ControlMix {
         if (request.action == Action.NEW && request.mayStayOpen() && random.nextInt(4) == 0) {
             options =
                     options.withExpiry(wallMicros + random.nextInt(-20_000, random.nextBoolean() ? 50_000 : 1_000_000));
+        }
+        if (sharesExpiries && request.action == Action.NEW && request.mayStayOpen() && random.nextInt(4) > 0) {
+            options = options.withExpiry((wallMicros / SHARED_EXPIRY_MICROS + random.nextInt(1, 3)) * SHARED_EXPIRY_MICROS);
         }
         if (random.nextInt(3) > 0 || !mix.reserve(request.clientOrderId)) {
             return options;

@@ -27,11 +27,13 @@ public enum Feature {
     TRAILS,
     /** Traders place icebergs. */
     ICEBERGS,
+    /** Most orders that may stay open have an expiry time, and share it with many others. */
+    EXPIRIES,
     /** Healthy leaders are deposed many times a second. */
     WRONG_ELECTIONS;
 
-    /** All of the traffic. The quotes come from the FIX sessions if there are any, and otherwise from the traders. */
+    /** All kinds of request. The quotes come from the FIX sessions if there are any, and otherwise from the traders. */
     public static Set<Feature> all(boolean withFix) {
-        return EnumSet.complementOf(EnumSet.of(withFix ? QUOTES : MASS_QUOTES, WRONG_ELECTIONS));
+        return EnumSet.complementOf(EnumSet.of(withFix ? QUOTES : MASS_QUOTES, EXPIRIES, WRONG_ELECTIONS));
     }
 }

@@ -100,7 +100,7 @@ final class Trader {
         meetsAuctions = controls.has(Feature.AUCTIONS);
         relists = controls.has(Feature.RELIST);
         controlRandom = controls.random().split();
-        controlMix = controls.used() ? new ControlMix(controlRandom, mix) : null;
+        controlMix = controls.used() ? new ControlMix(controlRandom, mix, controls.has(Feature.EXPIRIES)) : null;
         guarded = controls.used() && controlRandom.nextInt(3) == 0 ? firstAccount : 0;
         if (guarded != 0) {
             evidence.timerStarted(guarded);

@@ -246,7 +246,7 @@ public final class Admission {
         if (!fundAmendment(request, pair, target)) {
             return shortOfMoney(from, request, pastBarrier);
         }
-        long reach = request.action == Action.REPLACE && target != NONE ? sweeps.reach(request) : 0;
+        long reach = sweeps.reach(request, target);
         if (!sweeps.hasRoom(from.throttle.keyTag, request, reach)) {
             return Verdict.WAIT_FOR_TURN;
         }
@@ -448,7 +448,7 @@ public final class Admission {
         if (request.tif == TimeInForce.FOK && from.throttle.isInDebt(Throttle.Kind.ORDER)) {
             return deny(from, request, Reason.RATE_LIMITED);
         }
-        long reach = sweeps.reach(request);
+        long reach = sweeps.reach(request, NONE);
         if (!sweeps.hasRoom(from.throttle.keyTag, request, reach)) {
             return Verdict.WAIT_FOR_TURN;
         }

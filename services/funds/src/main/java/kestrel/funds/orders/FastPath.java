@@ -97,7 +97,7 @@ public final class FastPath {
                 return false;
             }
         }
-        long reach = subject == NONE ? 0 : sweeps.reach(request);
+        long reach = subject == NONE ? 0 : sweeps.reach(request, target);
         if (!sweeps.hasRoom(from.throttle.keyTag, request, reach) || !from.throttle.admits(request)) {
             return false;
         }

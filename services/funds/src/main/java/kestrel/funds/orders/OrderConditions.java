@@ -39,6 +39,11 @@ public final class OrderConditions {
         return icebergs.get(0);
     }
 
+    /** Whether the order is a stop that is on no book. */
+    public boolean waits(int order) {
+        return orders.cameWithConditions(order) && of(order).waits();
+    }
+
     public Conditions of(int order) {
         int row = find(order);
         if (rows.get(row, DISPLAY_LOTS) != 0) {

@@ -1,8 +1,11 @@
 package kestrel.funds.shares;
 
+import static kestrel.state.RecordTable.NONE;
+
 import kestrel.funds.FundsState;
 import kestrel.funds.Waiters;
 import kestrel.protocol.Conditions;
+import kestrel.protocol.Intent;
 import kestrel.protocol.Request;
 import kestrel.protocol.SelfTrade;
 import kestrel.protocol.TimeInForce;
@@ -37,11 +40,20 @@ public final class Sweeps {
         depth = new DepthSample(state.orders, state.quotes.ladders, state.conditions, waiters);
     }
 
-    /** For an order, or a replace whose side is set. Zero if it is no more work than any other request. */
-    public long reach(Request taker) {
-        if (taker.isStop()) {
-            return 0;
-        }
+    /**
+     * Zero if the request is no more work than any other.
+     *
+     * @param target the order of a replace, whose side is set, or NONE
+     */
+    public long reach(Request request, int target) {
+        boolean targetWaits = target == NONE || state.conditions.waits(target);
+        return switch (Intent.of(request, targetWaits)) {
+            case WAITS, QUOTES, REMOVES -> 0;
+            case TAKES_LOTS, TAKES_BY_AMOUNT -> reachOfTaker(request);
+        };
+    }
+
+    private long reachOfTaker(Request taker) {
         if (taker.tif == TimeInForce.FOK) {
             return reachOfFok(taker);
         }

@@ -102,7 +102,8 @@ class SweepsTest extends Story {
 
         client.send(new Request().replace(BOB, 4, BTC_USD, 1, PRICE, 100_000).withStop(2));
         client.send(new Request().replace(BOB, 5, BTC_USD, 2, PRICE, 100_000));
-        long last = client.send(new Request().replace(BOB, 6, BTC_USD, 3, PRICE, 20_000).withStop(2));
+        long last = client.send(
+                new Request().replace(BOB, 6, BTC_USD, 3, PRICE, 20_000).withStop(2));
         venue.turn(0);
 
         assertThat(client.unanswered.keySet()).containsExactly(last);

@@ -151,7 +151,13 @@ class BoundedWorkTest {
     /** After one live order at 9, each wants two more lots. Under the rules of 0.7 the first two met the orders that had expired, and must replay so. */
     @ParameterizedTest
     @CsvSource({
-        "amount,V0_7,10", "oco,V0_7,10", "amount,V0_8,11", "oco,V0_8,11", "market,V0_8,11", "replace,V0_8,11", "stop,V0_8,11"
+        "amount,V0_7,10",
+        "oco,V0_7,10",
+        "amount,V0_8,11",
+        "oco,V0_8,11",
+        "market,V0_8,11",
+        "replace,V0_8,11",
+        "stop,V0_8,11"
     })
     void whenManyOrdersExpireEveryKindOfTakerPassesThem(String kind, Rulebook rules, long price) {
         start(rules);

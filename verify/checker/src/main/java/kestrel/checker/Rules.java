@@ -318,7 +318,9 @@ final class Rules {
         boolean undoesTrigger = oco != null
                 && request.price != book.price(order)
                 && Oco.arePricesInOrder(side, request.price, oco.passedStopPrice);
-        if (isOtherType || undoesTrigger || (request.displayLots != 0 && request.displayLots != book.displayLots(order))) {
+        if (isOtherType
+                || undoesTrigger
+                || (request.displayLots != 0 && request.displayLots != book.displayLots(order))) {
             book.touch(order);
             return Outcome.WRONG_TYPE;
         }

@@ -104,7 +104,8 @@ final class ControlMix {
                     options.withExpiry(wallMicros + random.nextInt(-20_000, random.nextBoolean() ? 50_000 : 1_000_000));
         }
         if (sharesExpiries && request.action == Action.NEW && request.mayStayOpen() && random.nextInt(4) > 0) {
-            options = options.withExpiry((wallMicros / SHARED_EXPIRY_MICROS + random.nextInt(1, 3)) * SHARED_EXPIRY_MICROS);
+            options = options.withExpiry(
+                    (wallMicros / SHARED_EXPIRY_MICROS + random.nextInt(1, 3)) * SHARED_EXPIRY_MICROS);
         }
         if (random.nextInt(3) > 0 || !mix.reserve(request.clientOrderId)) {
             return options;

@@ -10,8 +10,8 @@ import org.junit.jupiter.api.Test;
 class ExpirySeedsTest {
     @Test
     void theCheckerPassesRunsInWhichOrdersOfEveryTypeExpireTogether() {
-        Set<Feature> features = Set.of(
-                Feature.EXPIRIES, Feature.AMOUNTS, Feature.STOPS, Feature.TRAILS, Feature.OCO, Feature.ICEBERGS);
+        Set<Feature> features =
+                Set.of(Feature.EXPIRIES, Feature.AMOUNTS, Feature.STOPS, Feature.TRAILS, Feature.OCO, Feature.ICEBERGS);
         Seeds.requirePassing(16, _ -> features, null);
     }
 

@@ -27,6 +27,7 @@ import kestrel.pipeline.stream.Upstream;
 import kestrel.platform.Agent;
 import kestrel.platform.RarePath;
 import kestrel.protocol.Decoder;
+import kestrel.protocol.Sites;
 import kestrel.state.BookUse;
 import kestrel.state.DerivedMachine;
 import kestrel.state.Invariant;
@@ -307,6 +308,11 @@ public final class DerivedService implements Source, StoreOwner<DerivedMachine> 
                 .distinct()
                 .filter(twin -> !twin.equals(host.mesh().self()))
                 .toList();
+    }
+
+    @Override
+    public boolean isAtStandby() {
+        return wiring.venue().sites().stage() == Sites.Stage.FOLLOWING;
     }
 
     @Override

@@ -175,11 +175,6 @@ public final class Host {
         stalled = value;
     }
 
-    /** The first position of a log that a consumer still needs. */
-    public long pin(String service, String consumer) {
-        return pins.of(service, consumer);
-    }
-
     boolean isStalled() {
         return stalled;
     }

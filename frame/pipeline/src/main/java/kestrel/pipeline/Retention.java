@@ -4,6 +4,8 @@ import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Objects;
 import kestrel.log.Log;
+import kestrel.pipeline.spec.ServiceNames;
+import kestrel.pipeline.spec.Setting;
 
 /** How much of a log others still need: its consumers by their pins, and resuming clients for a while. */
 final class Retention {
@@ -68,9 +70,27 @@ final class Retention {
         }
         long floor = Long.MAX_VALUE;
         for (String consumer : consumers) {
-            floor = Math.min(floor, host.pins.of(service, consumer));
+            floor = Math.min(floor, neededBy(consumer, consumers));
         }
         return floor;
+    }
+
+    /**
+     * A live site replaces a twin that stays away, and its pin goes with it. A standby can change no placement, so when the room is
+     * needed the other twin's pin takes that one's place. A twin pins only with a verified log, and can give the absent one its snapshot.
+     */
+    private long neededBy(String consumer, List<String> consumers) {
+        long needed = host.pins.of(service, consumer);
+        if (owner.isAtStandby()
+                && (host.hasUsedHalfOfDisk() || host.isShortOfDisk())
+                && host.pins.stillNanos(service, consumer) > host.tuning().nanos(Setting.REPLACE_TWIN_MS)) {
+            for (String other : consumers) {
+                if (ServiceNames.areTwins(consumer, other) && host.pins.isPresent(service, other)) {
+                    needed = Math.max(needed, host.pins.of(service, other));
+                }
+            }
+        }
+        return needed;
     }
 
     long floor(Log log) {

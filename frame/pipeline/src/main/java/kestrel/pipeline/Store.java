@@ -157,6 +157,11 @@ public final class Store<M extends StateMachine> {
         return fallback != null ? fallback : SnapshotHeader.empty(owner.inputCount());
     }
 
+    /** The first position that any consumer still needs. */
+    public long pinned() {
+        return retention.pinned();
+    }
+
     public long step(long nowNanos) {
         if (closed) {
             return Agent.IDLE;

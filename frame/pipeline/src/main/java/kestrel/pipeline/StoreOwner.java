@@ -99,6 +99,11 @@ public interface StoreOwner<M extends StateMachine> {
         return false;
     }
 
+    /** Whether its site is a standby, where no twin is ever replaced. */
+    default boolean isAtStandby() {
+        return false;
+    }
+
     /** Those whose pins hold back trimming, or null while that is not known. */
     @Nullable
     List<String> consumers();

@@ -52,6 +52,7 @@ final class AppliedState {
         feedback = new FeedbackCursors(header.inputs(), memory);
         reach(header.output().position(), header.output().chain(), header.stamp(), header.epoch(), machine.venue());
         handover = feedback.handover(venue);
+        feedback.endEntry(stamp, venue);
     }
 
     long position() {
@@ -134,6 +135,13 @@ final class AppliedState {
         memory.undoLog().undoAfter(log.lastStamp());
         reach(log.log.end(), log.log.endChain(), log.lastStamp(), log.lastLoggedEpoch(), machine.venue());
         handover = feedback.handover(venue);
+        feedback.endEntry(stamp, venue);
+        feedback.dropSample();
+    }
+
+    /** The cursors as of some recent entry that has committed, or null if there are none yet. It never waits for the machine. */
+    FeedbackCursors.@Nullable Sample committedCursors(long commitStamp) {
+        return feedback.takeSample(commitStamp, offloadThread.isIdle());
     }
 
     /** For a leader whose machine is idle. Returns what it then holds for undoing later entries. */

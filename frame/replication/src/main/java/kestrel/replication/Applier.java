@@ -83,5 +83,6 @@ final class Applier implements Runnable {
         epoch = batch.epoch();
         venue = machine.venue();
         handover = feedback.handover(venue);
+        feedback.endEntry(stamp, venue);
     }
 }

@@ -3,7 +3,6 @@ package kestrel.replication;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
-import kestrel.log.Cursor;
 import kestrel.pipeline.MaintenanceSchedule;
 import kestrel.pipeline.spec.Setting;
 import kestrel.pipeline.spec.Wiring;
@@ -17,8 +16,8 @@ import kestrel.state.FeedbackReducer;
 
 /**
  * A funds leader's reader of the shard logs and the ledger, which bring back the fills, released locks and settled
- * amounts. It gives them to the state machine in paced pieces, and logs how far it has read. Upstream may trim an entry
- * only once that has committed.
+ * amounts. It gives them to the state machine in paced pieces, and logs how far it has read. Once that has committed,
+ * {@link CommittedPins} lets upstream trim.
  */
 final class Feedback {
     private static final int HURRIED_BYTES = 8192;
@@ -32,7 +31,6 @@ final class Feedback {
     /** As of the last seal that was sent off. The machine's own get there when it runs that round. */
     private final FeedbackCursors logged;
 
-    private final String consumer;
     private final int partition;
     private final Upstream[] streams;
     private final long[] watermarks;
@@ -47,30 +45,21 @@ final class Feedback {
     private boolean whole;
     private int nextSource;
     private long owedBytes;
-    /** Of the last batch that logs any. */
-    private long loggedStamp;
-
     private boolean unlogged;
     private boolean keepsShardWaiting;
     private long tickAt;
     private long hurriedUntil;
-    /** The cursors as of a batch of the funds log, which become the pins when it commits. */
-    private List<Cursor> sample = List.of();
 
-    private long sampleStamp;
-
-    Feedback(Group group, Wiring wiring, FeedbackPlan plan, AppliedState state, long lastStamp) {
+    Feedback(Group group, Wiring wiring, FeedbackPlan plan, AppliedState state) {
         reducer = state.machine.newReducer();
         logged = new FeedbackCursors(state.feedback.toList());
         partition = group.partition;
-        consumer = wiring.feedbackConsumer(partition);
         whole = reducer.needsWholeEntries();
         this.wiring = wiring;
         listing = wiring.venue().ownership();
         List<Wiring.Input> inputs = plan.inputs(wiring, whole);
         streams = new Upstream[inputs.size()];
         watermarks = new long[inputs.size()];
-        loggedStamp = lastStamp;
         ledger = inputs.size() - 1;
         ledgerLagStamps = Stamp.at(3 * group.host.tuning().get(Setting.SETTLEMENT_PACE_US));
         Arrays.setAll(
@@ -213,7 +202,6 @@ final class Feedback {
     }
 
     void log(Round sealing) {
-        loggedStamp = unlogged ? sealing.stamp : loggedStamp;
         for (int source = 0; unlogged && source < streams.length; source++) {
             long advance = streams[source].position() - logged.position(source);
             if (advance > 0) {
@@ -231,22 +219,17 @@ final class Feedback {
         unlogged = false;
     }
 
-    void tend(long nowNanos, long commitStamp) {
-        if (nowNanos < tickAt || commitStamp < sampleStamp) {
+    void tend(long nowNanos) {
+        if (nowNanos < tickAt) {
             return;
         }
         tickAt = nowNanos + MaintenanceSchedule.TICK_NANOS;
         if (whole && !reducer.needsWholeEntries()) {
             rewire(wiring);
         }
-        for (int source = 0; source < streams.length; source++) {
-            streams[source].requireOneHistory();
-            if (source < sample.size()) {
-                streams[source].pin(consumer, sample.get(source).position());
-            }
+        for (Upstream stream : streams) {
+            stream.requireOneHistory();
         }
-        sample = logged.toList();
-        sampleStamp = loggedStamp;
     }
 
     void close() {

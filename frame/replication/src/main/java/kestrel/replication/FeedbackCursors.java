@@ -15,11 +15,22 @@ import org.jspecify.annotations.Nullable;
  * each entry once.
  */
 public final class FeedbackCursors {
+    /** The cursors at the end of the entry with this stamp, and the venue there. The order log has none. */
+    record Sample(long stamp, @Nullable Venue venue, List<Cursor> cursors) {}
+
     private long[] positions = new long[0];
     private int[] chains = new int[0];
 
     private @Nullable Memory undoneWith;
     private final UndoLog.Action putBack = this::putBack;
+
+    // Of the last entry. Like the positions, they belong to the thread that has the machine.
+    private long stamp;
+    private @Nullable Venue venue;
+
+    // The loop asks for a sample, and a machine that is at work on another thread leaves it here.
+    private volatile boolean wantsSample;
+    private volatile @Nullable Sample sample;
 
     public FeedbackCursors(List<Cursor> cursors) {
         for (int source = 0; source < cursors.size(); source++) {
@@ -47,10 +58,45 @@ public final class FeedbackCursors {
 
     /** See {@link BatchWriter#handOver}. */
     @Nullable
-    Cursor handover(@Nullable Venue venue) {
-        return venue == null || position(venue.listing().lanes()) == 0
+    Cursor handover(@Nullable Venue of) {
+        return of == null || position(of.listing().lanes()) == 0
                 ? null
-                : cursor(venue.listing().lanes());
+                : cursor(of.listing().lanes());
+    }
+
+    /** For the thread that has the machine, when that holds whole entries. */
+    void endEntry(long entryStamp, @Nullable Venue entryVenue) {
+        stamp = entryStamp;
+        venue = entryVenue;
+        if (wantsSample) {
+            leaveSample();
+        }
+    }
+
+    /** For the loop. Returns a sample once its entry has committed, and null until then. */
+    @Nullable
+    Sample takeSample(long commitStamp, boolean isMachineIdle) {
+        if (sample == null && isMachineIdle) {
+            leaveSample();
+        }
+        Sample taken = sample;
+        if (taken == null) {
+            wantsSample = true;
+        } else if (taken.stamp <= commitStamp) {
+            dropSample();
+            return taken;
+        }
+        return null;
+    }
+
+    /** For the loop. A sample of entries that have been undone must go, since later ones will commit with later stamps. */
+    void dropSample() {
+        sample = null;
+    }
+
+    private void leaveSample() {
+        wantsSample = false;
+        sample = new Sample(stamp, venue, toList());
     }
 
     void advance(int source, long bytes, int chain) {

@@ -16,6 +16,7 @@ import kestrel.pipeline.mesh.Leaders;
 import kestrel.pipeline.mesh.Mesh;
 import kestrel.pipeline.mesh.MessageType;
 import kestrel.pipeline.spec.ClusterSpec;
+import kestrel.pipeline.spec.ServiceNames;
 import kestrel.pipeline.spec.Wiring;
 import kestrel.platform.Agent;
 import kestrel.protocol.Encoder;
@@ -60,6 +61,7 @@ public final class FundsReplica extends Replica<Sequencer> {
     private final NewPartitionMember newcomer;
     private final @Nullable PromotionNotice promotionNotice;
 
+    private @Nullable Wiring namingWiring;
     private @Nullable Venue consumersOf;
     private @Nullable List<String> consumers;
     private @Nullable ArchiveScope archiveScope;
@@ -184,6 +186,29 @@ public final class FundsReplica extends Replica<Sequencer> {
         if (role() instanceof Leader(Mandate mandate, Sequencer sequencer)) {
             reconfigure(mandate, sequencer, nowNanos);
             witnessHandOver.step(nowNanos);
+        }
+    }
+
+    /** The name is that of the cursors' own venue, so that what was taken after a split is not pinned under the name from before it. */
+    @Override
+    void pinSources(FeedbackCursors.Sample committed) {
+        Venue venue = leaders.venue();
+        Venue then = committed.venue();
+        if (venue == null || then == null || role() instanceof Forming) {
+            return;
+        }
+        if (namingWiring == null || namingWiring.venue().version() != then.version()) {
+            namingWiring = new Wiring(group.host.mesh().spec(), then);
+        }
+        String consumer = namingWiring.feedbackConsumer(group.partition);
+        int shards = venue.listing().shards();
+        for (int source = 0; source <= shards && source < committed.cursors().size(); source++) {
+            int index = source < shards ? source : venue.placement().settlementIndex();
+            sourcePins.pin(
+                    ServiceNames.derived(index, shards),
+                    venue.placement().twins().get(index),
+                    consumer,
+                    committed.cursors().get(source).position());
         }
     }
 

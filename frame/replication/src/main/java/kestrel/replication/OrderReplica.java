@@ -2,7 +2,6 @@ package kestrel.replication;
 
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.TreeMap;
 import kestrel.log.Archive;
 import kestrel.log.Cursor;
@@ -14,10 +13,10 @@ import kestrel.pipeline.mesh.Leaders;
 import kestrel.pipeline.mesh.Link;
 import kestrel.pipeline.mesh.MessageType;
 import kestrel.pipeline.spec.ClusterSpec;
+import kestrel.pipeline.spec.ServiceNames;
 import kestrel.pipeline.spec.Wiring;
 import kestrel.protocol.Encoder;
 import kestrel.protocol.Venue;
-import kestrel.replication.consensus.ReplicatedLog;
 import kestrel.replication.site.SiteSpec;
 import kestrel.replication.watch.PinKeeper;
 import kestrel.replication.watch.SupersededGuard;
@@ -81,16 +80,26 @@ public final class OrderReplica extends Replica<Orderer> {
         if (archiveScope == null) {
             archiveScope = pins.addTo(new ArchiveScope(0, venue.placement().orderBackupEnds()), venue.placement());
         }
-        if (role() instanceof MemberRole.Leader(Mandate mandate, Orderer orderer)) {
-            orderer.tick(wiring, haveLanesMoved(mandate.log()));
+        if (role() instanceof MemberRole.Leader(var _, Orderer orderer)) {
+            orderer.tick(wiring);
+        }
+    }
+
+    @Override
+    void pinSources(FeedbackCursors.Sample committed) {
+        if (wiring == null || !haveLanesMoved()) {
+            return;
+        }
+        for (int source = 0; source < committed.cursors().size(); source++) {
+            Wiring.Input input = wiring.orderInput(source);
+            long position = committed.cursors().get(source).position();
+            sourcePins.pin(input.stream().service(), input.copies(), ServiceNames.ORDER, position);
         }
     }
 
     /** A twin lets go of the start of this log only once the snapshot that it would fall back on is past every handover. */
-    private boolean haveLanesMoved(ReplicatedLog led) {
-        return led.log.start() > 0
-                || Objects.requireNonNull(consumers).stream()
-                        .allMatch(twin -> group.host.pin(store.service(), twin) > Cursor.FORK.position());
+    private boolean haveLanesMoved() {
+        return log != null && (log.log.start() > 0 || store.pinned() > Cursor.FORK.position());
     }
 
     @Override

@@ -11,7 +11,6 @@ import kestrel.log.Cursor;
 import kestrel.pipeline.MaintenanceSchedule;
 import kestrel.pipeline.mesh.Link;
 import kestrel.pipeline.mesh.MessageType;
-import kestrel.pipeline.spec.ServiceNames;
 import kestrel.pipeline.spec.Wiring;
 import kestrel.pipeline.stream.Upstream;
 import kestrel.platform.Agent;
@@ -86,10 +85,6 @@ final class Orderer implements LogAuthor {
     private long orderAt;
     private long receiptsAt;
     private Wiring wiring;
-    /** The cursors as of a position of this log, which become the pins when that commits. */
-    private List<Cursor> sample = List.of();
-
-    private long sampleEnd;
     private long steppedAt;
     /** How long this leader has run. */
     private long awakeNanos;
@@ -149,8 +144,7 @@ final class Orderer implements LogAuthor {
         return nowNanos < orderAt && earliest() >= 0 ? orderAt : Agent.IDLE;
     }
 
-    /** @param lanesHaveMoved whether no twin can need a partition's own log again */
-    void tick(Wiring latest, boolean lanesHaveMoved) {
+    void tick(Wiring latest) {
         if (latest.venue().version() != wiring.venue().version()) {
             wiring = latest;
             for (int source = 0; source < sources.size(); source++) {
@@ -163,13 +157,6 @@ final class Orderer implements LogAuthor {
         if (IntStream.range(0, machine.sources()).anyMatch(this::isAbsenceDue)) {
             // This log has no clock, and takes the stamp for that from any batch.
             IntStream.range(0, machine.sources()).forEach(source -> silences.probe(source, log.lastStamp()));
-        }
-        if (log.commit() >= sampleEnd) {
-            for (int source = 0; lanesHaveMoved && source < sample.size(); source++) {
-                sources.get(source).pin(ServiceNames.ORDER, sample.get(source).position());
-            }
-            sample = state.feedback.toList();
-            sampleEnd = log.log.end();
         }
     }
 
@@ -371,6 +358,7 @@ final class Orderer implements LogAuthor {
         log.append(stamp, payload.wrap(whole));
         machine.apply(stamp, batch.read(payload.wrap(whole), state.feedback));
         state.memory.undoLog().endEntry(stamp);
+        state.feedback.endEntry(stamp, null);
         state.memory.undoLog().forgetUpTo(log.commitStamp());
         state.reach(log.log.end(), log.log.endChain(), stamp, epoch, null);
         openNewSources();

@@ -89,6 +89,7 @@ public abstract sealed class Replica<A extends LogAuthor> implements Source, Sto
     final Announcer announcer;
     final Healing healing;
     final Relocations relocations;
+    final CommittedPins sourcePins;
     private final SupersededGuard guard;
     private final Function<Memory, ReplicatedMachine> machines;
     private final LogPlayer player;
@@ -125,6 +126,7 @@ public abstract sealed class Replica<A extends LogAuthor> implements Source, Sto
         group = new Group(host, partition);
         relocations = new Relocations(host, leaders);
         announcer = new Announcer(host.mesh(), leaders);
+        sourcePins = new CommittedPins(host.mesh());
 
         Tuning tuning = host.tuning();
         int segmentBytes = (int) tuning.get(Setting.FUNDS_SEGMENT_BYTES);
@@ -232,6 +234,9 @@ public abstract sealed class Replica<A extends LogAuthor> implements Source, Sto
 
     /** Upkeep, some twenty times a second. */
     abstract void tick(long nowNanos);
+
+    /** Lets go of what the logs that this one reads hold before those cursors, which have committed. */
+    abstract void pinSources(FeedbackCursors.Sample committed);
 
     /** Has an entry with a later stamp logged soon. */
     abstract void causeEntryAfter(A author, long stamp);
@@ -363,6 +368,12 @@ public abstract sealed class Replica<A extends LogAuthor> implements Source, Sto
                 announcer.tellOfMove();
             }
             tick(nowNanos);
+            // Until a member is live, its log may be of a history that has been given up.
+            FeedbackCursors.Sample committed =
+                    admitted && isLive() ? sourcePins.due(state, watermark(), nowNanos) : null;
+            if (committed != null) {
+                pinSources(committed);
+            }
         }
         deadline = Math.min(deadline, Math.min(store.step(nowNanos), healing.watchForDeaths(end, nowNanos)));
         // A change of venue or the start of a snapshot seals the open batch, which must then be sent.
@@ -534,6 +545,11 @@ public abstract sealed class Replica<A extends LogAuthor> implements Source, Sto
             }
         }
         return Cursor.START;
+    }
+
+    @Override
+    public boolean isAtStandby() {
+        return role instanceof Standby;
     }
 
     @Override

@@ -308,6 +308,7 @@ final class RoundRunner implements LeaderContext {
     private void seal() {
         leadership.seal(round.stamp);
         undoLog.endEntry(round.stamp);
+        cursors.endEntry(round.stamp, machine.venue());
         round.recordedCount = leadership.recordedCount();
         batch.moveTo(round.batch.clear());
         round.replies.clear().raw(replies);

@@ -102,7 +102,7 @@ final class Sequencer implements LogAuthor, QuotaScheduler.Rounds {
         echo = new VenueEcho(group.partition, leaders);
         maxUndoBytes = group.host.tuning().get(Setting.UNDO_BYTES);
         inbox = new Inbox(group.host.tuning().get(Setting.CANCEL_BACKLOG_BYTES));
-        feedback = new Feedback(group, wiring, feedbackPlan, state, log.lastStamp());
+        feedback = new Feedback(group, wiring, feedbackPlan, state);
         seals = new SealPolicy(group, mandate, feedback);
         quotas = new QuotaScheduler(group, log, inbox, this);
         runner = new RoundRunner(
@@ -222,7 +222,7 @@ final class Sequencer implements LogAuthor, QuotaScheduler.Rounds {
         }
         feedMachine(nowNanos);
         followVenue();
-        feedback.tend(nowNanos, log.commitStamp());
+        feedback.tend(nowNanos);
         if (log.log.end() != end) {
             return nowNanos;
         }

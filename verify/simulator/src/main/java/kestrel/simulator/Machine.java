@@ -156,6 +156,11 @@ final class Machine {
         downUntilNanos = Long.MAX_VALUE;
     }
 
+    /** For one that was taken for destroyed. It has its disk. */
+    void revive() {
+        downUntilNanos = 0;
+    }
+
     /** It runs on until it hears that another machine has its name. */
     void giveUp() {
         replaced = true;

@@ -55,6 +55,8 @@ final class SiteClient implements Agent, ReportListener {
     final Host host;
     long accepted;
     long fills;
+    /** With each request. They make the logs grow, and not the state. */
+    int extraTrades;
 
     private final World world;
     private final Pair pair;
@@ -169,19 +171,17 @@ final class SiteClient implements Agent, ReportListener {
             sentAt.put(id, now);
             var _ = own.offer(new Request().limit(bidder, id, pair.id(), Side.BUY, TimeInForce.GTC, 1, 1), 0);
         } else {
-            Side side = Dice.pick(random, List.of(Side.values()));
-            var _ = own.offer(
-                    new Request()
-                            .limit(
-                                    bidder + 1 + side.ordinal(),
-                                    id,
-                                    pair.id(),
-                                    side,
-                                    TimeInForce.GTC,
-                                    RequestMix.MIDDLE_TICKS,
-                                    1),
-                    0);
+            cross(own, id, Dice.pick(random, List.of(Side.values())));
         }
+        for (int order = 0; funded && order < 2 * extraTrades; order++) {
+            cross(own, ++lastId, order % 2 == 0 ? Side.BUY : Side.SELL);
+        }
+    }
+
+    private void cross(Client own, long id, Side side) {
+        long account = bidder + 1 + side.ordinal();
+        var _ = own.offer(
+                new Request().limit(account, id, pair.id(), side, TimeInForce.GTC, RequestMix.MIDDLE_TICKS, 1), 0);
     }
 
     private void fund(Client own) {

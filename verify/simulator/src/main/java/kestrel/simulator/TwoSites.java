@@ -11,6 +11,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 import kestrel.client.ClientException;
@@ -72,7 +73,12 @@ public final class TwoSites {
     private long promotedAt = Long.MAX_VALUE;
     private boolean refused;
 
-    private TwoSites(long seed, boolean withTrader, IntPredicate partitions, Run.@Nullable Trace trace) {
+    private TwoSites(
+            long seed,
+            boolean withTrader,
+            IntPredicate partitions,
+            UnaryOperator<Tuning> standbyTuning,
+            Run.@Nullable Trace trace) {
         this.seed = seed;
         world = new World(seed);
         random = world.newRandom();
@@ -100,7 +106,7 @@ public final class TwoSites {
         standby = new SimSite(
                 world,
                 blueprint,
-                new ClusterSpec(live.id(), "another secret", far, tuning),
+                new ClusterSpec(live.id(), "another secret", far, standbyTuning.apply(tuning)),
                 witness,
                 mount -> new SiteSpec(
                         _ -> mount,
@@ -119,7 +125,7 @@ public final class TwoSites {
     }
 
     static Result forSeed(long seed, boolean withTrader, Run.@Nullable Trace trace) {
-        TwoSites sites = new TwoSites(seed, withTrader, _ -> true, trace);
+        TwoSites sites = new TwoSites(seed, withTrader, _ -> true, UnaryOperator.identity(), trace);
         Story story = Dice.pick(
                 sites.random,
                 List.of(Story.PLANNED, Story.FORCED, Story.FORCED, Story.FORCED, Story.RIVALS, Story.OUTAGES));
@@ -139,7 +145,12 @@ public final class TwoSites {
     }
 
     static Result forStory(long seed, IntPredicate partitions, Consumer<TwoSites> story) {
-        return new TwoSites(seed, false, partitions, null).play(story);
+        return forStory(seed, partitions, UnaryOperator.identity(), story);
+    }
+
+    static Result forStory(
+            long seed, IntPredicate partitions, UnaryOperator<Tuning> standbyTuning, Consumer<TwoSites> story) {
+        return new TwoSites(seed, false, partitions, standbyTuning, null).play(story);
     }
 
     private Result play(Consumer<TwoSites> story) {
@@ -213,6 +224,7 @@ public final class TwoSites {
         insist(first, Kind.DETACH, () -> SiteClient.isAfter(loyal.deposits, cutAt));
         storm.heal();
         await("the standby to be attached again", () -> isAt(Sites.Stage.ATTACHED));
+        await("every log of the standby to be trimmed", () -> Trimming.stuckLogs(standby.machines).isEmpty());
         insist(standby, Kind.HAND_OVER, this::isPromoted);
         reckon(false);
     }
@@ -273,6 +285,9 @@ public final class TwoSites {
         await(
                 "the live site to be whole",
                 () -> (isPromoted() ? standby : first).machines.stream().allMatch(Machine::isLive));
+        await(
+                "every log's start to move",
+                () -> Trimming.stuckLogs((isPromoted() ? standby : first).machines).isEmpty());
         requireKept(late, List.of(loyal, roaming), forced);
         if (trader != null) {
             trader.reckon(this, late, !forced);

@@ -41,4 +41,10 @@ public final class ServiceNames {
     public static String twin(String service, String process) {
         return service + "@" + process;
     }
+
+    /** Whether two consumers are twins of one service. */
+    public static boolean areTwins(String consumer, String other) {
+        int prefix = consumer.indexOf('@') + 1;
+        return prefix > 0 && consumer.regionMatches(0, other, 0, prefix);
+    }
 }

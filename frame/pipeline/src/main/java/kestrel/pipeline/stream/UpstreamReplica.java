@@ -38,8 +38,7 @@ final class UpstreamReplica {
     private long serial;
     private int generation;
     private long retryAt;
-    private long pinSent = -1;
-    private int pinGeneration;
+    private final PinSender pins = new PinSender();
 
     UpstreamReplica(Upstream stream, PeerProbe peer, int slot) {
         this.stream = stream;
@@ -109,12 +108,7 @@ final class UpstreamReplica {
     }
 
     void pin(String service, String consumer, long position) {
-        if (link.isOpen() && (position != pinSent || link.generation() != pinGeneration)) {
-            pinSent = position;
-            pinGeneration = link.generation();
-            link.begin(MessageType.PIN).text(service).text(consumer).varint(position);
-            link.send();
-        }
+        pins.send(link, service, consumer, position);
     }
 
     void unsubscribe() {

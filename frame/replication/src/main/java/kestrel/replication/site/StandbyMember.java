@@ -320,7 +320,9 @@ public final class StandbyMember {
             group.setRefilling(false);
             group.note("follows the live site, and has caught up at " + log.log.end());
         }
-        live |= counts() && (caughtUp || followed.silentNanos(nowNanos) > START_PATIENCE_NANOS);
+        // With a short disk it cannot catch up until logs are trimmed, and twins let go of none until they are live.
+        live |= counts()
+                && (caughtUp || health.isShortOfDisk() || followed.silentNanos(nowNanos) > START_PATIENCE_NANOS);
     }
 
     private void stopCopying() {

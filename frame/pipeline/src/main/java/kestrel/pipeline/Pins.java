@@ -37,7 +37,8 @@ final class Pins {
         mesh.on(MessageType.PIN, (from, message) -> {
             Pin pin = find(message.text(), message.text());
             long position = message.varint();
-            // All members of a replicated log pin under one name, and one that is behind needs no more than the others do.
+            // All members of a replicated log pin under one name, and one that is behind needs no more than the others
+            // do.
             if (position > pin.position || from.equals(pin.from) || !pin.isFirstHand()) {
                 move(pin, position, from);
             }

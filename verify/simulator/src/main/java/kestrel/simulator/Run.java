@@ -291,7 +291,9 @@ public final class Run {
             proveProgress();
             cancelEverything();
             reckon();
-            await("every log's start to move", () -> Trimming.stuckLogs(cluster.machines).isEmpty());
+            await(
+                    "every log's start to move",
+                    () -> Trimming.stuckLogs(cluster.machines).isEmpty());
             if (onlooker != null) {
                 await("the learner to catch up", onlooker::hasAll);
             }

@@ -29,7 +29,8 @@ final class Trimming {
         Log log = store.log();
         return log != null
                 && log.start() == 0
-                && store.covered().output().position() > (long) SEGMENTS_TO_MOVE * log.options().segmentBytes()
+                && store.covered().output().position()
+                        > (long) SEGMENTS_TO_MOVE * log.options().segmentBytes()
                 && !(ServiceNames.isShard(store.service()) && store.pinned() > 0);
     }
 }

@@ -224,7 +224,9 @@ public final class TwoSites {
         insist(first, Kind.DETACH, () -> SiteClient.isAfter(loyal.deposits, cutAt));
         storm.heal();
         await("the standby to be attached again", () -> isAt(Sites.Stage.ATTACHED));
-        await("every log of the standby to be trimmed", () -> Trimming.stuckLogs(standby.machines).isEmpty());
+        await(
+                "every log of the standby to be trimmed",
+                () -> Trimming.stuckLogs(standby.machines).isEmpty());
         insist(standby, Kind.HAND_OVER, this::isPromoted);
         reckon(false);
     }
@@ -287,7 +289,8 @@ public final class TwoSites {
                 () -> (isPromoted() ? standby : first).machines.stream().allMatch(Machine::isLive));
         await(
                 "every log's start to move",
-                () -> Trimming.stuckLogs((isPromoted() ? standby : first).machines).isEmpty());
+                () -> Trimming.stuckLogs((isPromoted() ? standby : first).machines)
+                        .isEmpty());
         requireKept(late, List.of(loyal, roaming), forced);
         if (trader != null) {
             trader.reckon(this, late, !forced);

@@ -21,7 +21,8 @@ public final class TransferBatch {
      * @param drill whether the venue is a rehearsal, whose withdrawals nobody may pay
      * @param isOnlyBooked whether an operator has booked the batch by hand after a restore. Custody had paid it, and must not again
      */
-    public record Result(long repeated, List<Reply.Transferred.Failure> failures, long epoch, boolean drill, boolean isOnlyBooked) {
+    public record Result(
+            long repeated, List<Reply.Transferred.Failure> failures, long epoch, boolean drill, boolean isOnlyBooked) {
         public Result(long repeated, List<Reply.Transferred.Failure> failures, long epoch, boolean drill) {
             this(repeated, failures, epoch, drill, false);
         }

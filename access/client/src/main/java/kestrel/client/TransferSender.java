@@ -138,7 +138,8 @@ final class TransferSender {
             sendChunk();
         } else {
             failures.sort(Comparator.comparingLong(Reply.Transferred.Failure::row));
-            result.complete(new TransferBatch.Result(repeated, List.copyOf(failures), last.epoch(), last.drill(), isOnlyBooked));
+            result.complete(new TransferBatch.Result(
+                    repeated, List.copyOf(failures), last.epoch(), last.drill(), isOnlyBooked));
         }
     }
 }

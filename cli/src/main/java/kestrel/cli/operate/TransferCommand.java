@@ -1,6 +1,5 @@
 package kestrel.cli.operate;
 
-import kestrel.protocol.Reason;
 import java.nio.file.Path;
 import java.util.List;
 import kestrel.cli.input.TransferFile;
@@ -14,6 +13,7 @@ import kestrel.cluster.ClusterFolder;
 import kestrel.cluster.CommandException;
 import kestrel.cluster.Credential;
 import kestrel.cluster.Progress;
+import kestrel.protocol.Reason;
 import kestrel.protocol.Words;
 import kestrel.protocol.funds.Call;
 import kestrel.protocol.funds.Reply;
@@ -109,10 +109,11 @@ public abstract class TransferCommand implements Runnable {
                 .filter(failure -> failure.reason() == Reason.TOO_OLD)
                 .count();
         if (inDoubt > 0) {
-            throw new CommandException(("%d of %d rows moved nothing. A restore has undone the batch's first run, and %d of them"
-                            + " (too_old) may have failed then, and been paid under another batch id since."
-                            + " Look for each in kestrel ledger before you retry it under a new one")
-                    .formatted(failures.size(), rows.size(), inDoubt));
+            throw new CommandException(
+                    ("%d of %d rows moved nothing. A restore has undone the batch's first run, and %d of them"
+                                    + " (too_old) may have failed then, and been paid under another batch id since."
+                                    + " Look for each in kestrel ledger before you retry it under a new one")
+                            .formatted(failures.size(), rows.size(), inDoubt));
         }
         if (!failures.isEmpty()) {
             throw new CommandException("%d of %d rows moved nothing, the first for %s; retry those under a new batch id"

@@ -140,7 +140,8 @@ final class Bucket {
         return list(folder, "", false, (name, object) -> Map.entry(name, Long.valueOf(object.content("Size"))));
     }
 
-    private <T> List<T> list(String folder, String after, boolean isShallow, BiFunction<String, XmlElement, T> describe) {
+    private <T> List<T> list(
+            String folder, String after, boolean isShallow, BiFunction<String, XmlElement, T> describe) {
         String start = key(folder.isEmpty() ? "" : folder + "/");
         List<T> objects = new ArrayList<>();
         // A page may be empty without being the last, so only the server's token can say where the next one starts.
@@ -154,8 +155,8 @@ final class Bucket {
                         .forEach(object ->
                                 objects.add(describe.apply(object.content("Key").substring(start.length()), object)));
                 page.childrenWithName("CommonPrefixes")
-                        .forEach(inner ->
-                                objects.add(describe.apply(inner.content("Prefix").substring(start.length()), inner)));
+                        .forEach(inner -> objects.add(
+                                describe.apply(inner.content("Prefix").substring(start.length()), inner)));
                 boolean more = page.content("IsTruncated").equals("true");
                 String next = more ? page.content("NextContinuationToken") : "";
                 if (more && (next.isEmpty() || !tokens.add(next))) {

@@ -34,7 +34,8 @@ public final class OldArchives {
         try {
             for (Path place : places) {
                 Path noted = place;
-                // The file may be gone when the notice is due, as that of a backup which was fetched from the bucket is.
+                // The file may be gone when the notice is due, as that of a backup which was fetched from the bucket
+                // is.
                 if (Files.isRegularFile(place)) {
                     noted = Path.of(listIn(restored).getFileName() + "-" + places.indexOf(place) + ".toml");
                     DurableFiles.write(
@@ -56,7 +57,10 @@ public final class OldArchives {
         } catch (IOException e) {
             throw CommandException.cannot("read", listIn(restored), e);
         }
-        if (places.stream().filter(place -> post(restored, listIn(restored).resolveSibling(place))).count() > 0) {
+        if (places.stream()
+                        .filter(place -> post(restored, listIn(restored).resolveSibling(place)))
+                        .count()
+                > 0) {
             Progress.say("the old cluster's archive now says that its history is over; waiting for it to notice");
             long untilNanos = System.nanoTime() + SupersededGuard.STOPS_WITHIN_NANOS;
             for (long left; (left = untilNanos - System.nanoTime()) > 0; ) {

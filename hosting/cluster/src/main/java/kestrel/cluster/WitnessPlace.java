@@ -21,7 +21,8 @@ import org.jspecify.annotations.Nullable;
  */
 public record WitnessPlace(String name, @Nullable Path bucketFile) {
     static final String CREDENTIAL = "witness";
-    private static final String IN_ARCHIVE = "the witness cannot be in the archive, since a copy of that may be restored";
+    private static final String IN_ARCHIVE =
+            "the witness cannot be in the archive, since a copy of that may be restored";
 
     /** A folder, or a file like {@code credentials/archive.toml} that names a bucket. */
     public static WitnessPlace of(Path given, List<Path> sites) {

@@ -1,21 +1,18 @@
 package kestrel.cluster;
 
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import kestrel.protocol.payout.Upkeep;
-import kestrel.platform.Disk;
-import java.util.Objects;
-import java.util.ArrayList;
-import java.lang.reflect.Proxy;
-import java.io.UncheckedIOException;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.lang.reflect.Proxy;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.LongStream;
+import kestrel.platform.Disk;
 import kestrel.protocol.Asset;
 import kestrel.protocol.TransferId;
 import kestrel.protocol.operate.RetireBatch.Digest;
@@ -26,12 +23,15 @@ import kestrel.protocol.payout.PayoutRecord.Claim;
 import kestrel.protocol.payout.PayoutRecord.Content;
 import kestrel.protocol.payout.PayoutRecord.Moved;
 import kestrel.protocol.payout.PayoutRecord.Paid;
+import kestrel.protocol.payout.Upkeep;
 import kestrel.protocol.payout.WitnessRequest;
 import kestrel.protocol.payout.WitnessRequest.Report;
 import kestrel.replication.payout.PayoutFiles;
 import kestrel.runtime.FolderDisk;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** The payout log in real folders. */
 class PayoutFilesTest {
@@ -190,7 +190,10 @@ class PayoutFilesTest {
     private List<PayoutRecord> write(int count) throws IOException {
         List<PayoutRecord> log = new ArrayList<>();
         for (int number = 1; number <= count; number++) {
-            log.add(number == 1 ? PayoutRecord.of(1, 0, new Claim(0, 1)) : after(log, number - 1).next(paid(0, number)));
+            log.add(
+                    number == 1
+                            ? PayoutRecord.of(1, 0, new Claim(0, 1))
+                            : after(log, number - 1).next(paid(0, number)));
             Files.createDirectories(fileOf(number).getParent());
             Files.write(fileOf(number), log.getLast().bytes());
         }

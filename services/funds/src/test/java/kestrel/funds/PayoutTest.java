@@ -1,14 +1,11 @@
 package kestrel.funds;
 
-import kestrel.protocol.operate.RetireBatch.Digest;
-import kestrel.protocol.payout.PayoutRecord.Paid;
-import kestrel.protocol.TransferId;
-import java.util.Arrays;
 import static kestrel.funds.FakeVenue.BTC_USD;
 import static kestrel.funds.FakeVenue.USD;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
@@ -17,6 +14,7 @@ import kestrel.protocol.Key;
 import kestrel.protocol.Listing;
 import kestrel.protocol.PairState;
 import kestrel.protocol.Reason;
+import kestrel.protocol.TransferId;
 import kestrel.protocol.Venue;
 import kestrel.protocol.funds.Call;
 import kestrel.protocol.funds.Call.Transfers.Row;
@@ -24,10 +22,12 @@ import kestrel.protocol.funds.Reply;
 import kestrel.protocol.operate.ClaimWitness;
 import kestrel.protocol.operate.IssueKey;
 import kestrel.protocol.operate.Operation;
+import kestrel.protocol.operate.RetireBatch.Digest;
 import kestrel.protocol.operate.SetHalted;
 import kestrel.protocol.operate.SetPairState;
 import kestrel.protocol.operate.SetWitness;
 import kestrel.protocol.payout.Payout;
+import kestrel.protocol.payout.PayoutRecord.Paid;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
@@ -313,7 +313,8 @@ class PayoutTest {
         restored.rebook();
         restored.failOver();
 
-        assertThat(restored.pay("file", file)).isEqualTo(new Reply.Transferred(1, 4, 3, first.failures(), 2, false, false));
+        assertThat(restored.pay("file", file))
+                .isEqualTo(new Reply.Transferred(1, 4, 3, first.failures(), 2, false, false));
         assertThat(restored.pay("single", OUT)).isEqualTo(failed(1, 2, Reason.INSUFFICIENT_FUNDS));
         assertThat(restored.dollars()).isEqualTo(997);
     }
@@ -353,8 +354,8 @@ class PayoutTest {
     @Test
     void theRestOfABatchWhoseFailuresWereNotRecordedIsNotPaid() {
         Site restored = new Site().witnessed().restoredAs(7);
-        Payout.Source source = new Payout.Source(
-                restored.current().listing().assets().get(USD), "file", Digest.of("hash"), "bank");
+        Payout.Source source =
+                new Payout.Source(restored.current().listing().assets().get(USD), "file", Digest.of("hash"), "bank");
         witness.append(PLACE, new Paid(0, List.of(new Payout(new TransferId(0, 0, 4), ANN, 600, 1, source))));
         assertThat(restored.operate(new SetHalted(false))).isEmpty();
         restored.rebook();
@@ -392,7 +393,9 @@ class PayoutTest {
         assertThat(restored.operate(new SetHalted(false))).isEmpty();
         assertThat(restored.pay("w", OUT, small)).isEqualTo(booked(2, 1, 5));
         assertThat(restored.pay("later", small)).isEqualTo(done(1, 0, 5));
-        assertThat(witness.payouts("/new")).map(payout -> payout.source().isOnlyBooked()).containsExactly(true, true, false);
+        assertThat(witness.payouts("/new"))
+                .map(payout -> payout.source().isOnlyBooked())
+                .containsExactly(true, true, false);
 
         assertThat(again.restoredAs(8).operate(new SetHalted(false))).isEmpty();
         assertThat(again.rebook().booked()).isEqualTo(3);
@@ -408,7 +411,8 @@ class PayoutTest {
     }
 
     private static Reply failed(int repeated, long epoch, Reason reason) {
-        return new Reply.Transferred(1, 1, repeated, List.of(new Reply.Transferred.Failure(0, reason)), epoch, false, false);
+        return new Reply.Transferred(
+                1, 1, repeated, List.of(new Reply.Transferred.Failure(0, reason)), epoch, false, false);
     }
 
     private static Reply booked(int rows, int repeated, long epoch) {

@@ -1,12 +1,10 @@
 package kestrel.simulator;
 
-import kestrel.protocol.operate.SetWitness;
-import kestrel.protocol.operate.SetFrozen;
-import java.util.Comparator;
-import java.util.Collections;
-import java.util.Arrays;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -27,7 +25,9 @@ import kestrel.protocol.Allowance;
 import kestrel.protocol.History;
 import kestrel.protocol.funds.Call.Transfers.Row;
 import kestrel.protocol.operate.ClaimWitness;
+import kestrel.protocol.operate.SetFrozen;
 import kestrel.protocol.operate.SetHalted;
+import kestrel.protocol.operate.SetWitness;
 import kestrel.protocol.payout.Payout;
 import kestrel.protocol.payout.PayoutCursor;
 import kestrel.protocol.payout.PayoutRecord;
@@ -376,8 +376,8 @@ public final class Rivals {
                 "another record was written in the place of " + path));
         cursor = read(files, cursor, this::take);
         for (Rival rival : rivals) {
-            rival.payer.failed.forEach(reference -> require(
-                    !recorded.containsKey(reference), "withdrawal " + reference + " was both failed and paid"));
+            rival.payer.failed.forEach(reference ->
+                    require(!recorded.containsKey(reference), "withdrawal " + reference + " was both failed and paid"));
             rival.payer.confirmed.forEach(reference -> require(
                     recorded.containsKey(reference),
                     "history " + rival.history + " confirmed withdrawal " + reference + " before it was recorded"));

@@ -214,7 +214,14 @@ public sealed interface Reply
      * @param epoch the venue's, or zero if it has no witness
      * @param drill whether the venue is a rehearsal
      */
-    record Transferred(long callId, long nextRow, int repeated, List<Failure> failures, long epoch, boolean drill, boolean isOnlyBooked)
+    record Transferred(
+            long callId,
+            long nextRow,
+            int repeated,
+            List<Failure> failures,
+            long epoch,
+            boolean drill,
+            boolean isOnlyBooked)
             implements Reply {
         static final int TYPE = 5;
 

@@ -39,7 +39,8 @@ public record Payout(TransferId id, long account, long units, long row, Source s
         }
 
         static Source read(int kind, Decoder in) {
-            return new Source(Asset.read(in), in.text(), new Digest(in.i64(), in.i64()), in.text(), kind == NEW_BOOKED_SOURCE);
+            return new Source(
+                    Asset.read(in), in.text(), new Digest(in.i64(), in.i64()), in.text(), kind == NEW_BOOKED_SOURCE);
         }
     }
 

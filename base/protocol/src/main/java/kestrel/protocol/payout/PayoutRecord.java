@@ -1,6 +1,5 @@
 package kestrel.protocol.payout;
 
-import org.jspecify.annotations.Nullable;
 import java.nio.ByteBuffer;
 import java.util.List;
 import kestrel.protocol.Decoder;
@@ -8,6 +7,7 @@ import kestrel.protocol.Encoder;
 import kestrel.protocol.Key;
 import kestrel.protocol.MalformedException;
 import kestrel.protocol.UnknownFormatException;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One record of a payout log. Records are numbered from 1, and each is created only if its number is free.
@@ -33,7 +33,8 @@ public final class PayoutRecord {
      * @param failures null under the rules of 0.7.0, which recorded none. They end the content, where that release passes over them, so
      *     that a venue which still runs it can read its successor's records, and halts
      */
-    public record Paid(long history, List<Payout> payouts, @Nullable List<FailedRow> failures) implements Content {
+    public record Paid(
+            long history, List<Payout> payouts, @Nullable List<FailedRow> failures) implements Content {
         public Paid(long history, List<Payout> payouts) {
             this(history, payouts, null);
         }

@@ -13,7 +13,11 @@ import org.jspecify.annotations.Nullable;
  * @param append null for an errand that only reads
  * @param hasSeenEnd whether the leader has the claim, and has been at the log's end. A record beyond a gap is then sought only nearby
  */
-public record WitnessRequest(PayoutCursor from, @Nullable Content append, boolean hasSeenEnd, @Nullable Upkeep upkeep) {
+public record WitnessRequest(
+        PayoutCursor from,
+        @Nullable Content append,
+        boolean hasSeenEnd,
+        @Nullable Upkeep upkeep) {
     public WitnessRequest(PayoutCursor from, @Nullable Content append) {
         this(from, append, false, null);
     }
@@ -26,7 +30,8 @@ public record WitnessRequest(PayoutCursor from, @Nullable Content append, boolea
      * @param trouble why it failed, or an empty text. An append may have succeeded all the same
      * @param findings of the errand's upkeep, if it had any
      */
-    public record Report(List<PayoutRecord> records, boolean isAtEnd, String trouble, Upkeep.@Nullable Findings findings) {
+    public record Report(
+            List<PayoutRecord> records, boolean isAtEnd, String trouble, Upkeep.@Nullable Findings findings) {
         public Report(List<PayoutRecord> records, boolean isAtEnd) {
             this(records, isAtEnd, "", null);
         }

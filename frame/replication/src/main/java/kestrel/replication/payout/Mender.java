@@ -36,8 +36,10 @@ record Mender(RecordFiles files, PayoutCursor cursor) {
         lacked.stream()
                 .filter(number -> number < upkeep.oldestCopy())
                 .findFirst()
-                .ifPresent(number -> notes.add(damage(files, number, number)
-                        + ". Funds has no copy, so take a backup: one from before that record cannot claim the witness"));
+                .ifPresent(
+                        number -> notes.add(
+                                damage(files, number, number)
+                                        + ". Funds has no copy, so take a backup: one from before that record cannot claim the witness"));
         return new Upkeep.Findings(lacked, goesOnAt, notes);
     }
 

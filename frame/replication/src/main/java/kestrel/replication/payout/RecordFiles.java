@@ -1,6 +1,5 @@
 package kestrel.replication.payout;
 
-import kestrel.protocol.MalformedException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.Arrays;
@@ -16,6 +15,7 @@ import java.util.regex.Pattern;
 import java.util.stream.LongStream;
 import kestrel.platform.Disk;
 import kestrel.platform.DiskFile;
+import kestrel.protocol.MalformedException;
 import kestrel.protocol.payout.PayoutRecord;
 import org.jspecify.annotations.Nullable;
 
@@ -148,10 +148,12 @@ final class RecordFiles {
     }
 
     private NavigableSet<Long> numbersIn(long folder) {
-        return listings.computeIfAbsent(folder, _ -> new TreeSet<>(disk.listAfresh(root + "/" + folder).stream()
-                .filter(RECORD.asMatchPredicate())
-                .map(name -> Long.valueOf(name.substring(0, name.length() - SUFFIX.length())))
-                .toList()));
+        return listings.computeIfAbsent(
+                folder,
+                _ -> new TreeSet<>(disk.listAfresh(root + "/" + folder).stream()
+                        .filter(RECORD.asMatchPredicate())
+                        .map(name -> Long.valueOf(name.substring(0, name.length() - SUFFIX.length())))
+                        .toList()));
     }
 
     private String draftOf(PayoutRecord record) {

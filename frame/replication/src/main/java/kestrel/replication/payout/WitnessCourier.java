@@ -1,6 +1,5 @@
 package kestrel.replication.payout;
 
-import kestrel.protocol.payout.Upkeep;
 import java.util.ArrayDeque;
 import java.util.Map;
 import java.util.Objects;
@@ -14,6 +13,7 @@ import kestrel.platform.Platform;
 import kestrel.protocol.Encoder;
 import kestrel.protocol.payout.PayoutCursor;
 import kestrel.protocol.payout.PayoutRecord;
+import kestrel.protocol.payout.Upkeep;
 import kestrel.protocol.payout.WitnessRequest;
 import kestrel.protocol.payout.WitnessRequest.Report;
 import kestrel.replication.site.SiteSpec;

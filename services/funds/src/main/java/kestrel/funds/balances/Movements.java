@@ -1,17 +1,17 @@
 package kestrel.funds.balances;
 
-import kestrel.protocol.operate.RetireBatch.Digest;
-import kestrel.funds.payouts.EarlierAnswers;
-import kestrel.protocol.payout.FailedRow;
-import kestrel.protocol.Reason;
-import kestrel.protocol.TransferId;
 import java.util.List;
 import kestrel.funds.FundsState;
+import kestrel.funds.payouts.EarlierAnswers;
 import kestrel.funds.results.Lanes;
 import kestrel.protocol.Listing;
 import kestrel.protocol.Pair;
+import kestrel.protocol.Reason;
 import kestrel.protocol.Side;
 import kestrel.protocol.Transfer;
+import kestrel.protocol.TransferId;
+import kestrel.protocol.operate.RetireBatch.Digest;
+import kestrel.protocol.payout.FailedRow;
 import kestrel.protocol.payout.Payout;
 import kestrel.protocol.payout.PayoutRecord;
 import kestrel.state.Rules;
@@ -92,13 +92,10 @@ public final class Movements {
                     state.listing().assets().get(transfer.asset),
                     transfer.reference,
                     state.batches.contents(batch),
-                    transfer.keyId, transfer.isOnlyBooked());
-            state.payouts.enqueue(new Payout(
-                    id,
-                    transfer.account,
-                    -transfer.units,
-                    state.batches.nextRow(batch),
-                    source));
+                    transfer.keyId,
+                    transfer.isOnlyBooked());
+            state.payouts.enqueue(
+                    new Payout(id, transfer.account, -transfer.units, state.batches.nextRow(batch), source));
         }
     }
 

@@ -622,7 +622,11 @@ public final class Recorder {
     }
 
     public void failTransferOnRecord(int batch, Reason reason, long account) {
-        Change.TRANSFER_FAILED_ON_RECORD.start(body).varint(batch).varint(reason.ordinal()).varint(account);
+        Change.TRANSFER_FAILED_ON_RECORD
+                .start(body)
+                .varint(batch)
+                .varint(reason.ordinal())
+                .varint(account);
         state.movements.failOnRecord(batch, reason, account);
     }
 

@@ -15,7 +15,8 @@ public final class HeldAnswers {
     /** A standby may hold the witness's records up for hours. The oldest answers are then dropped, whose callers have long given up. */
     private static final int MAX_HELD = 16_384;
 
-    private record Held(Caller caller, Reply.Transferred answer, long transferCount, long failureSerial, long deadline) {}
+    private record Held(
+            Caller caller, Reply.Transferred answer, long transferCount, long failureSerial, long deadline) {}
 
     private final PayoutState payouts;
     private final PayoutRecorder recorder;

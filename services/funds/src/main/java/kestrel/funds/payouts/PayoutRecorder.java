@@ -1,7 +1,5 @@
 package kestrel.funds.payouts;
 
-import kestrel.protocol.payout.PayoutCursor;
-import kestrel.protocol.payout.Upkeep;
 import java.util.Objects;
 import java.util.function.Consumer;
 import kestrel.funds.FundsState;
@@ -12,9 +10,11 @@ import kestrel.protocol.Reason;
 import kestrel.protocol.Venue;
 import kestrel.protocol.operate.SetHalted;
 import kestrel.protocol.payout.Payout;
+import kestrel.protocol.payout.PayoutCursor;
 import kestrel.protocol.payout.PayoutRecord;
 import kestrel.protocol.payout.PayoutRecord.Paid;
 import kestrel.protocol.payout.PayoutWitness;
+import kestrel.protocol.payout.Upkeep;
 import kestrel.protocol.payout.WitnessRequest;
 import kestrel.protocol.payout.WitnessRequest.Report;
 import kestrel.state.LeaderContext;
@@ -199,7 +199,9 @@ public final class PayoutRecorder {
                     venue.listing().history(),
                     payouts.unrecorded().stream().limit(count).toList(),
                     state.rules.recordFailedRows()
-                            ? payouts.unrecordedFailures.values().stream().limit(MAX_RECORD_FAILURES).toList()
+                            ? payouts.unrecordedFailures.values().stream()
+                                    .limit(MAX_RECORD_FAILURES)
+                                    .toList()
                             : null);
             return routine(paid);
         }
@@ -214,7 +216,8 @@ public final class PayoutRecorder {
     private Running routine(@Nullable Paid append) {
         PayoutCursor from = payouts.cursor();
         boolean hasSeenEnd = hasReachedEnd && !payouts.lacksClaim();
-        return new Running(new WitnessRequest(from, append, hasSeenEnd, upkeep.next(from.number(), waiters.now())), null);
+        return new Running(
+                new WitnessRequest(from, append, hasSeenEnd, upkeep.next(from.number(), waiters.now())), null);
     }
 
     private void followLastClaim() {

@@ -1,22 +1,21 @@
 package kestrel.funds.payouts;
 
-import kestrel.protocol.operate.RetireBatch.Digest;
-import kestrel.funds.payouts.EarlierAnswers.Mark;
-import kestrel.protocol.payout.FailedRow;
-import java.util.Map;
-import kestrel.state.Rules;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.LongConsumer;
 import java.util.function.LongPredicate;
 import java.util.stream.Collectors;
+import kestrel.funds.payouts.EarlierAnswers.Mark;
 import kestrel.protocol.Decoder;
 import kestrel.protocol.Encoder;
 import kestrel.protocol.History;
 import kestrel.protocol.TransferId;
 import kestrel.protocol.Venue;
+import kestrel.protocol.operate.RetireBatch.Digest;
+import kestrel.protocol.payout.FailedRow;
 import kestrel.protocol.payout.Payout;
 import kestrel.protocol.payout.PayoutCursor;
 import kestrel.protocol.payout.PayoutRecord;
@@ -26,6 +25,7 @@ import kestrel.protocol.payout.PayoutRecord.Paid;
 import kestrel.protocol.payout.PayoutWitness;
 import kestrel.state.Invariant;
 import kestrel.state.Memory;
+import kestrel.state.Rules;
 import kestrel.state.UndoLog;
 import org.jspecify.annotations.Nullable;
 
@@ -200,8 +200,8 @@ public final class PayoutState {
         }
         Map<Long, List<FailedRow>> byRow = failures.stream().collect(Collectors.groupingBy(FailedRow::row));
         return unrecorded.values().stream()
-                .anyMatch(payout ->
-                        byRow.getOrDefault(payout.row(), List.of()).stream().anyMatch(failed -> failed.isRowOf(payout)));
+                .anyMatch(payout -> byRow.getOrDefault(payout.row(), List.of()).stream()
+                        .anyMatch(failed -> failed.isRowOf(payout)));
     }
 
     private void readFailures(Paid paid, List<Payout> lacked, LongPredicate owns) {

@@ -41,7 +41,8 @@ final class UpkeepPlan {
             bytes += records.getLast().bytes().length;
         }
         if (records.isEmpty() && oldest <= cursorNumber) {
-            comparedNumber = comparedNumber > oldest && comparedNumber <= cursorNumber ? comparedNumber - 1 : cursorNumber;
+            comparedNumber =
+                    comparedNumber > oldest && comparedNumber <= cursorNumber ? comparedNumber - 1 : cursorNumber;
             records.add(copies.get(comparedNumber));
         }
         return new Upkeep(records, oldest, olderNumber < cursorNumber ? olderNumber : 0);

@@ -1,6 +1,5 @@
 package kestrel.funds.transfers;
 
-import kestrel.funds.payouts.EarlierAnswers;
 import static kestrel.state.RecordTable.NONE;
 
 import java.util.ArrayDeque;
@@ -17,6 +16,7 @@ import kestrel.funds.Outbox;
 import kestrel.funds.Prefetch;
 import kestrel.funds.Waiters;
 import kestrel.funds.changes.Recorder;
+import kestrel.funds.payouts.EarlierAnswers;
 import kestrel.funds.payouts.HeldAnswers;
 import kestrel.funds.payouts.PayoutRecorder;
 import kestrel.funds.results.Barriers;
@@ -266,7 +266,9 @@ public final class TransferRequests {
                     transfer.reference = call.batchId();
                     transfer.keyId = state.rules.recordKeyOfTransfers() ? keyId : "";
                     transfer.rebooked = row.units() < 0 && (takesBookings() || isOnlyBooked());
-                    transfer.id = state.rules.recordPayouts() && !transfer.rebooked ? state.payouts.nextId(state.partition) : null;
+                    transfer.id = state.rules.recordPayouts() && !transfer.rebooked
+                            ? state.payouts.nextId(state.partition)
+                            : null;
                     transfer.awaitsWitness = row.units() < 0 && witness().exists();
                     recorder.transfer(batch, transfer.set(row.account(), row.asset(), row.units()));
                 } else if ((reason == Reason.RESULTS_PENDING || reason == Reason.WITNESS_AWAY)
@@ -452,7 +454,7 @@ public final class TransferRequests {
                     failures,
                     witness().epoch(),
                     witness().drill(),
- isOnlyBooked());
+                    isOnlyBooked());
         }
     }
 }

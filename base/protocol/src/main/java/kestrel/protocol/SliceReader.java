@@ -1,5 +1,6 @@
 package kestrel.protocol;
 
+import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import kestrel.protocol.operate.Operated;
@@ -24,6 +25,7 @@ public final class SliceReader {
     private @Nullable ValueLimit valueLimit;
     private List<Long> stranded = List.of();
     private boolean late;
+    private List<Long> lateAccounts = List.of();
     private long salt;
     private Rulebook rules = Rulebook.V0_2;
 
@@ -33,7 +35,9 @@ public final class SliceReader {
         transfers.reset();
         int first = peek(in, 0);
         late = first == SliceWriter.LATE_BYTE;
-        in.skip(late ? 1 : first == SliceWriter.FOR_ORDER_LOG_BYTE ? in.remaining() : 0);
+        boolean isLateForSome = first == SliceWriter.LATE_FOR_BYTE;
+        in.skip(late || isLateForSome ? 1 : first == SliceWriter.FOR_ORDER_LOG_BYTE ? in.remaining() : 0);
+        lateAccounts = isLateForSome ? in.list(Decoder::varint) : List.of();
         rules = Rulebook.V0_2;
         if (in.hasRemaining() && (in.array()[in.offset()] & 0xFF) == SliceWriter.RULES_BYTE) {
             in.skip(1);
@@ -76,9 +80,9 @@ public final class SliceReader {
         return rules;
     }
 
-    /** See {@link SliceWriter#late}. */
-    public boolean isLate() {
-        return late;
+    /** See {@link SliceWriter#late} and {@link SliceWriter#lateFor}. */
+    public boolean isLateFor(long account) {
+        return late || (!lateAccounts.isEmpty() && Collections.binarySearch(lateAccounts, account) >= 0);
     }
 
     public boolean hasNext() {

@@ -11,6 +11,7 @@ public final class SliceWriter {
 
     static final int FOR_ORDER_LOG_BYTE = LaneRecord.RESUME.firstByte() | 4 << 5;
     static final int LATE_BYTE = LaneRecord.RESUME.firstByte() | 5 << 5;
+    static final int LATE_FOR_BYTE = LaneRecord.RESUME.firstByte() | 3 << 5;
 
     private final RequestCodec codec = RequestCodec.forAccepted();
     private final TransferCodec transfers = new TransferCodec();
@@ -42,6 +43,11 @@ public final class SliceWriter {
     /** Comes ahead of the copy of a slice that was ordered long after it was accepted. */
     public void late() {
         output().u8(LATE_BYTE);
+    }
+
+    /** In place of {@link #late}, where only these accounts' requests are: their timers have fired. They are in rising order. */
+    public void lateFor(List<Long> accounts) {
+        output().u8(LATE_FOR_BYTE).list(accounts, (account, to) -> to.varint(account));
     }
 
     /** Returns the slice, begun as one that holds the order log's own records. A {@link SliceReader} finds it empty. */

@@ -39,6 +39,9 @@ public interface LeaderContext {
     /** Says that a client waits for feedback, which should then not yield to a burst. */
     default void awaitFeedback() {}
 
+    /** Says that a client waits for the order log, whose next receipt should then have a turn. */
+    default void awaitOrder() {}
+
     /** The venue's time, in microseconds since the Unix epoch. A correction may move it either way. */
     long micros();
 
@@ -61,6 +64,11 @@ public interface LeaderContext {
      */
     default long laneStamp(long batchStamp) {
         return batchStamp;
+    }
+
+    /** Whether any order log has this partition's batches up to the given one, and the leader knows of every timer that it had fired by then. */
+    default boolean knowsOrderLogUpTo(long batchStamp) {
+        return laneStamp(batchStamp) != NOT_ORDERED;
     }
 
     /**

@@ -34,7 +34,10 @@ public interface Leadership {
     /** {@link LeaderContext#laneStamp} may know more than it did. */
     default void onOrdered() {}
 
-    /** The partition has been away so long that the shards have ended the orders under its timers of up to this timeout. */
+    /** The partition has been away so long that the shards have ended the orders under this timer. */
+    default void onFiredInAbsence(FiredTimer fired) {}
+
+    /** The same under the rules of 0.7, for all timers of up to this timeout. */
     default void onAbsence(long millis) {}
 
     /** See {@link LeaderContext#askWitness}. */

@@ -2,10 +2,13 @@ package kestrel.replication;
 
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableSet;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.IntPredicate;
 import kestrel.protocol.Decoder;
 import kestrel.protocol.Encoder;
+import kestrel.state.FiredTimer;
 import kestrel.state.Memory;
 import org.jspecify.annotations.Nullable;
 
@@ -13,32 +16,50 @@ import org.jspecify.annotations.Nullable;
  * Keeps cancel on disconnect working while a whole funds partition is down. Its timers cannot fire then, yet its
  * resting orders go on trading. So each partition tells the order log which accounts have a timer (are
  * <em>guarded</em>), and once the partition has been absent for an account's timeout, the order log has the shards
- * cancel that account's orders. This is replicated state of the order log.
+ * cancel that account's orders. It remembers each timer that it has so fired until the partition has fired it too, and the
+ * account's new orders do not trade meanwhile. This is replicated state of the order log. See journal/absent-timers.md.
  */
 final class AbsentPartitionTimers {
+    /** A partition is told of so many fired timers at a time. */
+    private static final int FIRED_PER_RECEIPT = 1024;
+
+    /** In place of the time at which a partition fell silent, once a batch of its has been ordered again. */
+    private static final long NOT_SILENT = Long.MAX_VALUE;
+
     /** Ordinals are stored. Each is followed by what the method of the same name writes. */
     private enum Kind {
         CLEAR,
         GUARD,
         AWAY,
-        BACK
+        BACK,
+        // These came with the rules of 0.8.
+        SILENT,
+        FIRED,
+        HEARD,
+        FORK
     }
 
     private record Guard(long account, long timeoutMillis) {}
 
     /** By partition, and then by timer. */
     private final Map<Integer, Map<Integer, Guard>> guards = new TreeMap<>();
-    /** By partition that is away: its timers of up to this timeout have been acted on. */
+    /** By partition that is away, for how long. */
     private final Map<Integer, Long> awayMillis = new TreeMap<>();
+    /** By partition that is away under the rules of 0.8, the time of this log at which it fell silent. */
+    private final Map<Integer, Long> silentSinceMicros = new TreeMap<>();
+    /** By partition, the timers that it has yet to hear of. */
+    private final Map<Integer, NavigableSet<FiredTimer>> fired = new TreeMap<>();
 
-    /** Only remembers answers, since it is asked for each batch of the others. */
+    // These only remember answers, which are asked for at each batch.
     private final Map<Integer, Long> nextDue = new TreeMap<>();
+    private final Map<Integer, Absence> unanswered = new TreeMap<>();
 
     private final Memory memory;
 
     AbsentPartitionTimers(Memory memory) {
         this.memory = memory;
         memory.afterUndo(nextDue::clear);
+        memory.afterUndo(unanswered::clear);
     }
 
     /** From a new leader, which then names all its timers. */
@@ -56,14 +77,71 @@ final class AbsentPartitionTimers {
         out.code(Kind.AWAY).varint(partition).varint(millis);
     }
 
-    /** From a partition that has fired the timers of up to this timeout. */
+    /** From a partition that has heard of an absence of this length. */
     static void back(int partition, long millis, Encoder out) {
         out.code(Kind.BACK).varint(partition).varint(millis);
+    }
+
+    /** From the order log's leader, which names each timer that it fires in this absence. */
+    static void silent(int partition, long sinceMicros, Encoder out) {
+        out.code(Kind.SILENT).varint(partition).i64(sinceMicros);
+    }
+
+    /** From the order log's leader. The timer guards nothing until its partition names it again. */
+    static void fired(int partition, FiredTimer timer, Encoder out) {
+        timer.write(out.code(Kind.FIRED).varint(partition));
+    }
+
+    /** From a partition that has fenced the timer's sessions. */
+    static void heard(int partition, FiredTimer timer, Encoder out) {
+        timer.write(out.code(Kind.HEARD).varint(partition));
+    }
+
+    /** From the order log's leader, for a partition that has divided before it heard of all firings. Both halves must hear. */
+    static void fork(int partition, int forked, Encoder out) {
+        out.code(Kind.FORK).varint(partition).varint(forked);
     }
 
     /** Zero for one that is present. */
     long awayMillis(int partition) {
         return awayMillis.getOrDefault(partition, 0L);
+    }
+
+    /** How much of the partition's present silence has been logged. */
+    long loggedSilenceMillis(int partition) {
+        return silentSinceMicros.getOrDefault(partition, 0L) == NOT_SILENT ? 0 : awayMillis(partition);
+    }
+
+    /** Whether the log has the time at which the partition's present silence began. */
+    boolean isSilent(int partition) {
+        return silentSinceMicros(partition) != NOT_SILENT;
+    }
+
+    long silentSinceMicros(int partition) {
+        return silentSinceMicros.getOrDefault(partition, NOT_SILENT);
+    }
+
+    Absence unanswered(int partition) {
+        return unanswered.computeIfAbsent(
+                partition,
+                _ -> new Absence(
+                        awayMillis(partition),
+                        unnamedUpToMillis(partition) > 0
+                                ? null
+                                : firedOf(partition).stream()
+                                        .limit(FIRED_PER_RECEIPT)
+                                        .toList()));
+    }
+
+    /** Whether a timer has been fired that the partition has yet to hear of. */
+    boolean hasFired(int partition) {
+        return !firedOf(partition).isEmpty();
+    }
+
+    /** The same, of one account. */
+    boolean hasFired(int partition, long account) {
+        FiredTimer next = firedOf(partition).ceiling(new FiredTimer(account, 0));
+        return next != null && next.account() == account;
     }
 
     /** Whether the partition has a timer that has not been acted on. */
@@ -73,22 +151,34 @@ final class AbsentPartitionTimers {
 
     /** The shortest timeout that has not been acted on. */
     long nextDueMillis(int partition) {
-        return nextDue.computeIfAbsent(
-                partition,
-                _ -> guardsOf(partition).values().stream()
-                        .mapToLong(Guard::timeoutMillis)
-                        .filter(millis -> millis > awayMillis(partition))
-                        .min()
-                        .orElse(Long.MAX_VALUE));
+        return nextDue.computeIfAbsent(partition, _ -> {
+            long actedOn = unnamedUpToMillis(partition);
+            return guardsOf(partition).values().stream()
+                    .mapToLong(Guard::timeoutMillis)
+                    .filter(millis -> millis > actedOn)
+                    .min()
+                    .orElse(Long.MAX_VALUE);
+        });
     }
 
-    /** The accounts whose timers come due as the partition's absence grows to this length. */
-    List<Long> due(int partition, long millis) {
-        return guardsOf(partition).values().stream()
-                .filter(guard -> guard.timeoutMillis > awayMillis(partition) && guard.timeoutMillis <= millis)
-                .map(Guard::account)
-                .distinct()
+    /**
+     * The timers that come due as the partition's absence grows to this length.
+     *
+     * @param naming whether they will be named, and then so must those that were fired unnamed, before the rules of 0.8 began
+     */
+    List<FiredTimer> due(int partition, long millis, boolean naming) {
+        long actedOn = naming ? 0 : unnamedUpToMillis(partition);
+        return guardsOf(partition).entrySet().stream()
+                .filter(each -> each.getValue().timeoutMillis > actedOn && each.getValue().timeoutMillis <= millis)
+                .map(each -> new FiredTimer(each.getValue().account, each.getKey()))
                 .toList();
+    }
+
+    /** For each batch that is ordered, ahead of its records. */
+    void onBatch(int partition) {
+        if (isSilent(partition)) {
+            change(silentSinceMicros, partition, NOT_SILENT);
+        }
     }
 
     /** @param speaksFor the partitions whose timers the records' author knows best */
@@ -97,6 +187,7 @@ final class AbsentPartitionTimers {
             Kind kind = in.code(Kind.values());
             int partition = in.count();
             nextDue.remove(partition);
+            unanswered.remove(partition);
             switch (kind) {
                 case CLEAR -> change(guards, partition, null);
                 case GUARD -> {
@@ -110,17 +201,52 @@ final class AbsentPartitionTimers {
                 case BACK -> {
                     if (in.varint() == awayMillis(partition)) {
                         change(awayMillis, partition, null);
+                        change(silentSinceMicros, partition, null);
                     }
+                }
+                case SILENT -> change(silentSinceMicros, partition, in.i64());
+                case FIRED -> {
+                    FiredTimer timer = FiredTimer.read(in);
+                    change(guardsOf(partition), timer.timer(), null);
+                    remember(partition, timer);
+                }
+                case HEARD -> {
+                    FiredTimer timer = FiredTimer.read(in);
+                    if (firedOf(partition).remove(timer)) {
+                        memory.onUndo(() -> firedOf(partition).add(timer));
+                    }
+                }
+                case FORK -> {
+                    int forked = in.count();
+                    unanswered.remove(forked);
+                    firedOf(partition).forEach(timer -> remember(forked, timer));
                 }
             }
         }
     }
 
-    /** As records that {@link #apply} takes. */
+    /** As records that {@link #apply} takes. A timer that has been named again since it was fired comes after its firing. */
     void save(Encoder out) {
+        fired.forEach((partition, timers) -> timers.forEach(timer -> fired(partition, timer, out)));
         guards.forEach((partition, timers) ->
                 timers.forEach((timer, guard) -> guard(partition, timer, guard.account, guard.timeoutMillis, out)));
         awayMillis.forEach((partition, millis) -> away(partition, millis, out));
+        silentSinceMicros.forEach((partition, micros) -> silent(partition, micros, out));
+    }
+
+    /** Under the rules of 0.7, the timers of up to this timeout have been fired, and are still among the guards. */
+    private long unnamedUpToMillis(int partition) {
+        return silentSinceMicros.containsKey(partition) ? 0 : awayMillis(partition);
+    }
+
+    private void remember(int partition, FiredTimer timer) {
+        if (firedOf(partition).add(timer)) {
+            memory.onUndo(() -> firedOf(partition).remove(timer));
+        }
+    }
+
+    private NavigableSet<FiredTimer> firedOf(int partition) {
+        return fired.computeIfAbsent(partition, _ -> new TreeSet<>());
     }
 
     private Map<Integer, Guard> guardsOf(int partition) {

@@ -119,6 +119,7 @@ public final class OrderMachine implements ReplicatedMachine {
             Invariant.check(
                     batchStamp > lastStamps.set(Stamp.partition(batchStamp), batchStamp) && batchStamp <= stamp,
                     "a batch is ordered once, and not before its own stamp");
+            absences.onBatch(Stamp.partition(batchStamp));
         }
         if (body.hasRemaining()) {
             // A partition that has just forked is guarded by the one that it came from.

@@ -8,6 +8,11 @@ import org.jspecify.annotations.Nullable;
  * state machine has yet to be told. A venue of one partition has no order log, and there everything counts as ordered.
  */
 final class OrderProgress {
+    /** Cancels wait too, and the order log may be away. */
+    private static final long NEWS_PATIENCE_NANOS = 250_000_000;
+
+    private static final long NOT_AWAITED = Long.MIN_VALUE;
+
     private final OrderWatch watch;
     /** Null while the lanes read the partition's log themselves. */
     private final @Nullable Cursor handover;
@@ -17,6 +22,9 @@ final class OrderProgress {
 
     /** Whether a client may be waiting for the next. */
     private boolean isAwaited;
+
+    private long awaitedStamp;
+    private long awaitedUntilNanos = NOT_AWAITED;
 
     OrderProgress(OrderWatch watch, @Nullable Cursor handover) {
         this.watch = watch;
@@ -39,9 +47,26 @@ final class OrderProgress {
         return handover == null ? position : Math.min(position, watch.orderedEnd());
     }
 
-    @Nullable
-    OrderReceipt receipt() {
-        return handover == null ? null : watch.receipt();
+    void describe(Round round) {
+        round.receipt = handover == null ? null : watch.receipt();
+        round.absence = watch.absence();
+    }
+
+    /**
+     * For a leader that has timers, and follows a silence so long that the order log may have fired them. Requests wait until it
+     * knows, so that it refuses the fenced sessions' orders. Safety does not rest on this: the order log has them end as stale.
+     */
+    void awaitNewsOfTimers(long firstStamp, long nowNanos) {
+        awaitedStamp = firstStamp;
+        awaitedUntilNanos = nowNanos + NEWS_PATIENCE_NANOS;
+    }
+
+    /** Requests wait until this time, which is usually past. */
+    long requestsDueAtNanos() {
+        if (awaitedUntilNanos != NOT_AWAITED && watch.hasOrderedOwn(awaitedStamp)) {
+            awaitedUntilNanos = NOT_AWAITED;
+        }
+        return awaitedUntilNanos;
     }
 
     /** Whether the machine should have a round for a receipt that it lacks. */
@@ -54,6 +79,6 @@ final class OrderProgress {
     }
 
     void onEnded(Round round) {
-        isAwaited = round.works ? round.awaitsFeedback : isAwaited;
+        isAwaited = round.works ? round.awaitsFeedback || round.awaitsOrder : isAwaited;
     }
 }

@@ -26,9 +26,18 @@ public record OrderReceipt(long stamp, List<Long> batchStamps, List<Long> awayMi
                 .list(awayMillis, (millis, to) -> to.varint(millis));
     }
 
+    long awayMillisOf(int partition) {
+        return partition < awayMillis.size() ? awayMillis.get(partition) : 0;
+    }
+
     /** Whether the batch with this stamp, or a later one of its partition, had been ordered. */
     public boolean covers(long batchStamp) {
         return covers(batchStamps, batchStamp);
+    }
+
+    /** Whether a batch of that partition with at least this stamp had been ordered. */
+    boolean hasOrdered(int partition, long stamp) {
+        return partition < batchStamps.size() && batchStamps.get(partition) >= stamp;
     }
 
     static boolean covers(List<Long> batchStamps, long batchStamp) {

@@ -15,6 +15,7 @@ final class OrderWatch {
     private final int partition;
     private final Leaders leaders;
     private OrderReceipt receipt = OrderReceipt.NONE;
+    private Absence absence = Absence.NONE;
     private long orderedEnd;
     private long askedInTenure = -1;
 
@@ -23,13 +24,21 @@ final class OrderWatch {
         this.leaders = leaders;
         group.host.mesh().on(MessageType.ORDERED, (_, message) -> {
             OrderReceipt heard = OrderReceipt.read(message);
-            receipt = heard.stamp() > receipt.stamp() ? heard : receipt;
             orderedEnd = Math.max(orderedEnd, message.varint());
+            if (heard.stamp() > receipt.stamp()) {
+                receipt = heard;
+                absence = Absence.read(heard.awayMillisOf(partition), message);
+            }
         });
     }
 
     OrderReceipt receipt() {
         return receipt;
+    }
+
+    /** As of the {@link #receipt}. */
+    Absence absence() {
+        return absence;
     }
 
     /** The position in this partition's log up to which the order log has committed its batches. */
@@ -41,6 +50,7 @@ final class OrderWatch {
     void askAfresh() {
         // An old one may tell of an absence that another leader has answered.
         receipt = OrderReceipt.NONE;
+        absence = Absence.NONE;
         askedInTenure = -1;
     }
 
@@ -53,6 +63,11 @@ final class OrderWatch {
                     leader.begin(MessageType.ORDER_SOURCE).varint(partition).varint(term));
             leader.send();
         }
+    }
+
+    /** Whether a batch of this partition with at least this stamp has been ordered. */
+    boolean hasOrderedOwn(long stamp) {
+        return receipt.hasOrdered(partition, stamp);
     }
 
     /** Whether the lanes are sure to get the batch with this stamp, of any partition, whichever partitions fail. */

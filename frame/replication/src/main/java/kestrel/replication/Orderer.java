@@ -6,6 +6,8 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.SortedSet;
+import java.util.TreeSet;
 import java.util.stream.IntStream;
 import kestrel.log.Cursor;
 import kestrel.pipeline.MaintenanceSchedule;
@@ -17,12 +19,15 @@ import kestrel.pipeline.stream.Upstream;
 import kestrel.platform.Agent;
 import kestrel.protocol.Decoder;
 import kestrel.protocol.Encoder;
+import kestrel.protocol.LaneRecord;
+import kestrel.protocol.Rulebook;
 import kestrel.protocol.SliceReader;
 import kestrel.protocol.SliceWriter;
 import kestrel.protocol.Stamp;
 import kestrel.replication.consensus.Group;
 import kestrel.replication.consensus.Leader;
 import kestrel.replication.consensus.ReplicatedLog;
+import kestrel.state.FiredTimer;
 import kestrel.state.Invariant;
 
 /**
@@ -52,7 +57,7 @@ final class Orderer implements LogAuthor {
     record Asker(Link link, int partition, long term, Cursor handover) {}
 
     /** The state as of a position of this log, with how far each source's log had been taken. */
-    private record Mark(long end, OrderReceipt receipt, List<Cursor> cursors) {}
+    private record Mark(long end, OrderReceipt receipt, List<Cursor> cursors, List<Absence> absences) {}
 
     private final Group group;
     private final Leader leader;
@@ -79,7 +84,10 @@ final class Orderer implements LogAuthor {
     /** The sources since whose last batch the shards have been told to go on with any long work that it left. */
     private final BitSet relieved = new BitSet();
 
-    private Mark committed = new Mark(0, OrderReceipt.NONE, List.of());
+    /** The sources whose silence began under an earlier leader, so that only this log's stamps can tell its length. */
+    private final BitSet inherited = new BitSet();
+
+    private Mark committed = new Mark(0, OrderReceipt.NONE, List.of(), List.of());
     /** As of when the partitions were last told of their own batches. */
     private OrderReceipt told = OrderReceipt.NONE;
 
@@ -110,6 +118,7 @@ final class Orderer implements LogAuthor {
         entry = new BatchWriter(wiring.venue().listing().lanes());
         openNewSources();
         IntStream.range(0, sourceCount).forEach(source -> backlogs.put(source, BACKLOG_PATIENCE_NANOS));
+        IntStream.range(0, sourceCount).filter(machine.absences::isSilent).forEach(inherited::set);
         mark();
     }
 
@@ -160,8 +169,9 @@ final class Orderer implements LogAuthor {
         sources.forEach(Upstream::requireOneHistory);
         askers.values().forEach(this::sendReceipt);
         silences.tick(machine.sources(), machine.absences::isGuarded, log.lastStamp(), awakeNanos);
-        if (IntStream.range(0, machine.sources()).anyMatch(this::isAbsenceDue)) {
-            // This log has no clock, and takes the stamp for that from any batch.
+        if ((awakeNanos < BACKLOG_NANOS && !inherited.isEmpty())
+                || IntStream.range(0, machine.sources()).anyMatch(this::isAbsenceDue)) {
+            // This log has no clock, and takes the time from any batch.
             IntStream.range(0, machine.sources()).forEach(source -> silences.probe(source, log.lastStamp()));
         }
         if (log.commit() >= sampleEnd) {
@@ -200,7 +210,11 @@ final class Orderer implements LogAuthor {
         long orderedEnd = to.partition < committed.cursors.size()
                 ? committed.cursors.get(to.partition).position()
                 : 0;
-        committed.receipt.write(to.link.begin(MessageType.ORDERED)).varint(orderedEnd);
+        Encoder message =
+                committed.receipt.write(to.link.begin(MessageType.ORDERED)).varint(orderedEnd);
+        if (to.partition < committed.absences.size()) {
+            committed.absences.get(to.partition).write(message);
+        }
         to.link.send();
     }
 
@@ -272,7 +286,11 @@ final class Orderer implements LogAuthor {
 
     private void order(int source) {
         long micros = Stamp.micros(sources.get(source).stamp());
+        inherited.clear(source);
         for (int other = 0; other < machine.sources(); other++) {
+            if (inherited.get(other)) {
+                silences.raise(other, (micros - machine.absences.silentSinceMicros(other)) / 1000, awakeNanos);
+            }
             if (other != source && isAbsenceDue(other)) {
                 logAbsence(other, micros, source);
             }
@@ -289,6 +307,8 @@ final class Orderer implements LogAuthor {
             if (BatchCopies.isPassedOn(slice)) {
                 if (late && lane < wiring.shards()) {
                     new SliceWriter(entry.slice(lane)).late();
+                } else if (lane < wiring.shards() && machine.absences.hasFired(source)) {
+                    markFiredAccounts(source, slice, entry.slice(lane));
                 }
                 entry.slice(lane).raw(slice.array(), slice.offset(), slice.remaining());
                 hasWork = true;
@@ -305,10 +325,24 @@ final class Orderer implements LogAuthor {
         append(micros, source);
     }
 
+    /** The partition accepted these requests before it heard that their accounts' timers had fired, however fresh its batch is. */
+    private void markFiredAccounts(int source, Decoder slice, Encoder out) {
+        SortedSet<Long> accounts = new TreeSet<>();
+        SliceReader records = new SliceReader().wrap(new Decoder().wrap(slice.array(), slice.offset(), slice.remaining()));
+        while (records.hasNext()) {
+            if (records.next() == LaneRecord.REQUEST && machine.absences.hasFired(source, records.request.account)) {
+                accounts.add(records.request.account);
+            }
+        }
+        if (!accounts.isEmpty()) {
+            new SliceWriter(out).lateFor(List.copyOf(accounts));
+        }
+    }
+
     /** Whether the partition's absence has yet to be logged since its last batch, or has grown to reach more of its timers. */
     private boolean isAbsenceDue(int source) {
         long millis = silences.millis(source, awakeNanos);
-        long logged = machine.absences.awayMillis(source);
+        long logged = machine.absences.loggedSilenceMillis(source);
         if (millis < Math.max(OverdueBatches.AWAY_MILLIS, logged + STRANDING_GAP_MILLIS)
                 || (sources.get(source).hasNext() && hasItsVenue(source))) {
             return false;
@@ -319,25 +353,34 @@ final class Orderer implements LogAuthor {
     /** The entries take the stamps of a partition that is present, since that one then has the shards go on with long work. */
     private void logAbsence(int absent, long micros, int present) {
         long millis = silences.millis(absent, awakeNanos);
-        List<Long> accounts = machine.absences.due(absent, millis);
-        for (int from = 0; from < accounts.size(); from += STRANDED_PER_ENTRY) {
-            List<Long> some = accounts.subList(from, Math.min(accounts.size(), from + STRANDED_PER_ENTRY));
+        boolean naming = wiring.venue().rulebook().includes(Rulebook.V0_8);
+        List<FiredTimer> due = machine.absences.due(absent, millis, naming);
+        for (int from = 0; from < due.size(); from += STRANDED_PER_ENTRY) {
+            List<FiredTimer> some = due.subList(from, Math.min(due.size(), from + STRANDED_PER_ENTRY));
+            List<Long> accounts =
+                    some.stream().map(FiredTimer::account).distinct().toList();
             for (int shard = 0; shard < wiring.shards(); shard++) {
-                new SliceWriter(entry.slice(shard)).stranded(some);
+                new SliceWriter(entry.slice(shard)).stranded(accounts);
             }
-            if (from + some.size() < accounts.size()) {
+            if (naming) {
+                some.forEach(timer -> AbsentPartitionTimers.fired(absent, timer, absenceRecords));
+            }
+            if (from + some.size() < due.size()) {
                 append(micros, present);
             }
         }
-        for (int shard = 0; accounts.isEmpty() && shard < wiring.shards(); shard++) {
+        for (int shard = 0; due.isEmpty() && shard < wiring.shards(); shard++) {
             new SliceWriter(entry.slice(shard)).resume();
+        }
+        if (naming && !machine.absences.isSilent(absent)) {
+            long nowMicros = Math.max(micros, Stamp.micros(log.lastStamp()));
+            AbsentPartitionTimers.silent(absent, nowMicros - 1000 * millis, absenceRecords);
         }
         relieved.set(absent);
         AbsentPartitionTimers.away(absent, millis, absenceRecords);
         append(micros, present);
         group.note("funds partition " + absent + " has been away for " + millis
-                + " ms; the others trade on, and the timers of " + accounts.size()
-                + " more of its accounts end their orders");
+                + " ms; the others trade on, and " + due.size() + " more of its timers end their accounts' orders");
     }
 
     /** Has the open entry record that the source's next batch is done with, and any partition that forks there. */
@@ -352,6 +395,9 @@ final class Orderer implements LogAuthor {
         if (forked != SliceReader.NO_FORK) {
             entry.cursor(forked, end.position(), end.chain());
             sourceCount = forked + 1;
+            if (machine.absences.hasFired(source)) {
+                AbsentPartitionTimers.fork(source, forked, absenceRecords);
+            }
         }
         stream.advance();
     }
@@ -388,6 +434,10 @@ final class Orderer implements LogAuthor {
     }
 
     private void mark() {
-        uncommitted.add(new Mark(log.log.end(), machine.receipt(log.lastStamp()), state.feedback.toList()));
+        List<Absence> absences = new ArrayList<>(machine.sources());
+        for (int source = 0; source < machine.sources(); source++) {
+            absences.add(machine.absences.unanswered(source));
+        }
+        uncommitted.add(new Mark(log.log.end(), machine.receipt(log.lastStamp()), state.feedback.toList(), absences));
     }
 }

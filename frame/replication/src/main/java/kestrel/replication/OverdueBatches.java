@@ -35,6 +35,11 @@ final class OverdueBatches {
         return owedSince[partition] == NOT_OWED ? 0 : TimeUnit.NANOSECONDS.toMillis(nowNanos - owedSince[partition]);
     }
 
+    /** For a silence that began under an earlier leader. */
+    void raise(int partition, long millis, long nowNanos) {
+        owedSince[partition] = Math.min(owedSince[partition], nowNanos - TimeUnit.MILLISECONDS.toNanos(millis));
+    }
+
     void onBatch(int partition, boolean hasWork, int partitions, long nowNanos) {
         for (int other = 0; hasWork && other < partitions; other++) {
             owedSince[other] = Math.min(owedSince[other], nowNanos);

@@ -55,6 +55,8 @@ final class Round {
     /** Null unless the lanes read the order log. */
     @Nullable
     OrderReceipt receipt;
+
+    Absence absence = Absence.NONE;
     /** Whether long replies must leave this round to the requests. */
     boolean hurried;
 
@@ -81,6 +83,7 @@ final class Round {
     WitnessRequest witnessErrand;
 
     boolean awaitsFeedback;
+    boolean awaitsOrder;
 
     @Nullable
     Venue venue;

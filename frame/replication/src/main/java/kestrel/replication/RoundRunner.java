@@ -14,6 +14,7 @@ import kestrel.protocol.Venue;
 import kestrel.protocol.client.ReportCursor;
 import kestrel.protocol.payout.WitnessRequest;
 import kestrel.replication.watch.ClusterMemory;
+import kestrel.state.FiredTimer;
 import kestrel.state.Heaps;
 import kestrel.state.LeaderContext;
 import kestrel.state.Leadership;
@@ -49,8 +50,10 @@ final class RoundRunner implements LeaderContext {
 
     private long receiptStamp;
     private @Nullable WitnessRequest witnessErrand;
-    /** No batch before this has the latest answer to an absence. */
+    /** The latest answer to an absence, by this leader or an earlier one, has been ordered once a batch with this stamp has. */
     private long backStamp;
+
+    private boolean hasNamedTimers;
 
     private boolean sealRequested = true;
 
@@ -75,11 +78,12 @@ final class RoundRunner implements LeaderContext {
         this.diskBudgetBytes = diskBudgetBytes;
 
         round = first;
+        backStamp = first.stampFloor + 1;
         var listing = Objects.requireNonNull(machine.venue()).listing();
         lanes = listing.lanes();
         batch = new BatchWriter(lanes + 1);
         if (first.receipt != null) {
-            AbsentPartitionTimers.clear(partition, SliceWriter.forOrderLog(batch.slice(lanes)));
+            AbsentPartitionTimers.clear(partition, forOrderLog());
         }
         results = new ReportCursor(listing.shards());
         for (int shard = 0; shard < listing.shards(); shard++) {
@@ -94,6 +98,7 @@ final class RoundRunner implements LeaderContext {
         round = next;
         undoLog.forgetUpTo(round.committedStamp);
         round.awaitsFeedback = false;
+        round.awaitsOrder = false;
         int fruitlessBefore = batch.body.size() - batch.sliceBytes();
         if (round.works && batch.body.isEmpty() && batch.sliceBytes() == 0) {
             leadership.onEmptyBatch();
@@ -101,14 +106,18 @@ final class RoundRunner implements LeaderContext {
         if (round.witnessReport != null) {
             leadership.onWitness(round.witnessReport);
         }
+        boolean isNews = round.receipt != null && round.receipt.stamp() != receiptStamp;
+        if (isNews) {
+            receiptStamp = round.receipt.stamp();
+            // Ahead of the requests, which its fences may stop.
+            answerAbsence(round.absence);
+        }
         inputs.wrap(round.inputs);
         while (inputs.hasRemaining()) {
             take(inputs.code(INPUTS));
         }
-        if (round.receipt != null && round.receipt.stamp() != receiptStamp) {
-            receiptStamp = round.receipt.stamp();
+        if (isNews) {
             leadership.onOrdered();
-            answerAbsence(round.receipt);
         }
         round.leftWork = round.works && leadership.work(round.nowNanos);
         round.fruitlessBytes = round.works ? batch.body.size() - batch.sliceBytes() - fruitlessBefore : 0;
@@ -125,6 +134,11 @@ final class RoundRunner implements LeaderContext {
         int awaitedBytes = batch.sliceBytes() + replies.size();
         round.openIsAwaited = awaitedBytes > 0 || sealRequested;
         round.openBytes = awaitedBytes + batch.body.size();
+    }
+
+    /** Whether it has told an order log of any timer. Ask only while no round runs. */
+    boolean hasNamedTimers() {
+        return hasNamedTimers;
     }
 
     /** {@code now} only says how things stand. */
@@ -169,6 +183,11 @@ final class RoundRunner implements LeaderContext {
     }
 
     @Override
+    public void awaitOrder() {
+        round.awaitsOrder = true;
+    }
+
+    @Override
     public long micros() {
         return round.micros;
     }
@@ -194,15 +213,19 @@ final class RoundRunner implements LeaderContext {
         if (receipt == null) {
             return batchStamp;
         }
-        List<Long> ordered = receipt.batchStamps();
-        return partition < ordered.size() && ordered.get(partition) >= batchStamp ? receipt.stamp() : NOT_ORDERED;
+        return receipt.hasOrdered(partition, batchStamp) ? receipt.stamp() : NOT_ORDERED;
+    }
+
+    @Override
+    public boolean knowsOrderLogUpTo(long batchStamp) {
+        return laneStamp(batchStamp) != NOT_ORDERED && round.absence.equals(Absence.NONE);
     }
 
     @Override
     public void guard(int owner, int timer, long account, long timeoutMillis) {
         if (round.receipt != null) {
-            AbsentPartitionTimers.guard(
-                    owner, timer, account, timeoutMillis, SliceWriter.forOrderLog(batch.slice(lanes)));
+            hasNamedTimers = true;
+            AbsentPartitionTimers.guard(owner, timer, account, timeoutMillis, forOrderLog());
         }
     }
 
@@ -273,14 +296,24 @@ final class RoundRunner implements LeaderContext {
         return round.hurried || round.congestedOrigins.get(origin) || replies.size() > Replies.CONGESTED_BYTES;
     }
 
-    private void answerAbsence(OrderReceipt receipt) {
-        long millis =
-                laneStamp(backStamp) == NOT_ORDERED ? 0 : receipt.awayMillis().get(partition);
-        if (millis > 0) {
-            leadership.onAbsence(millis);
-            AbsentPartitionTimers.back(partition, millis, SliceWriter.forOrderLog(batch.slice(lanes)));
-            backStamp = round.stampFloor + 1;
+    private void answerAbsence(Absence absence) {
+        if (absence.equals(Absence.NONE) || laneStamp(backStamp) == NOT_ORDERED) {
+            return;
         }
+        if (absence.fired() == null) {
+            leadership.onAbsence(absence.millis());
+        } else {
+            for (FiredTimer timer : absence.fired()) {
+                leadership.onFiredInAbsence(timer);
+                AbsentPartitionTimers.heard(partition, timer, forOrderLog());
+            }
+        }
+        AbsentPartitionTimers.back(partition, absence.millis(), forOrderLog());
+        backStamp = round.stampFloor + 1;
+    }
+
+    private Encoder forOrderLog() {
+        return SliceWriter.forOrderLog(batch.slice(lanes));
     }
 
     private void take(Round.Input input) {

@@ -14,6 +14,7 @@ import kestrel.platform.OffloadThread.Task;
 import kestrel.protocol.Decoder;
 import kestrel.protocol.Encoder;
 import kestrel.protocol.Reason;
+import kestrel.protocol.Stamp;
 import kestrel.protocol.Venue;
 import kestrel.replication.consensus.Group;
 import kestrel.replication.consensus.Leader;
@@ -114,6 +115,10 @@ final class Sequencer implements LogAuthor, QuotaScheduler.Rounds {
                 group.host::countDenial,
                 group.host.tuning().get(Setting.DISK_BUDGET_BYTES),
                 describe(new Round()));
+        if (runner.hasNamedTimers()
+                && clock.micros() - Stamp.micros(log.lastStamp()) > 1000 * OverdueBatches.AWAY_MILLIS / 2) {
+            order.awaitNewsOfTimers(seals.stampFloor() + 1, group.host.platform().nanos());
+        }
     }
 
     @Override
@@ -233,7 +238,7 @@ final class Sequencer implements LogAuthor, QuotaScheduler.Rounds {
             return running.isEmpty() ? sealAt() : Agent.IDLE;
         }
         long requestsDue =
-                quotas.isOn() ? Math.min(holdsDue, quotas.dueAtNanos()) : inbox.isEmpty() ? Agent.IDLE : nowNanos;
+                quotas.isOn() ? Math.min(holdsDue, quotas.dueAtNanos()) : inbox.isEmpty() ? Agent.IDLE : Math.max(nowNanos, order.requestsDueAtNanos());
         long due = Math.min(requestsDue, Math.min(running.isEmpty() ? workAt : Agent.IDLE, sealAt()));
         return Math.max(due, nextRoundAt());
     }
@@ -263,7 +268,7 @@ final class Sequencer implements LogAuthor, QuotaScheduler.Rounds {
         if (isMachineFed() || awaitsCommits() || nowNanos < nextRoundAt()) {
             return;
         }
-        if (!quotas.isOn()) {
+        if (!quotas.isOn() && nowNanos >= order.requestsDueAtNanos()) {
             takeRequests();
         }
         boolean atLeisure = inbox.isEmpty() && running.isEmpty();
@@ -371,7 +376,7 @@ final class Sequencer implements LogAuthor, QuotaScheduler.Rounds {
         round.doubtMicros = clock.doubtMicros();
         round.stampFloor = seals.stampFloor();
         round.committedStamp = log.commitStamp();
-        round.receipt = order.receipt();
+        order.describe(round);
         round.hurried = Backlog.isHurried(inbox.cost(), ++rounds);
         round.heaps = health.heaps();
         round.takenVersions = leaders.takenVersions();

@@ -48,6 +48,7 @@ import kestrel.protocol.funds.Reply;
 import kestrel.protocol.funds.RequestRun;
 import kestrel.protocol.funds.SessionStoreCall;
 import kestrel.protocol.payout.WitnessRequest;
+import kestrel.state.FiredTimer;
 import kestrel.state.Invariant;
 import kestrel.state.LeaderContext;
 import kestrel.state.Leadership;
@@ -287,6 +288,12 @@ final class FundsLeader implements Leadership {
     }
 
     @Override
+    public void onFiredInAbsence(FiredTimer fired) {
+        sessions.flush();
+        timers.onFiredInAbsence(fired);
+    }
+
+    @Override
     public void onAbsence(long millis) {
         sessions.flush();
         timers.fireUpTo(millis);
@@ -357,6 +364,7 @@ final class FundsLeader implements Leadership {
         finder.work();
         boolean more = waiters.work(nowNanos);
 
+        timers.answerOrderedCalls();
         if (!state.isPaused()) {
             more |= timers.work();
             more |= removals.expire();

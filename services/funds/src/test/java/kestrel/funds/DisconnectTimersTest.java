@@ -233,6 +233,25 @@ class DisconnectTimersTest extends Story {
     }
 
     @Test
+    void aSessionIsFencedFromTheFirstRemovalOfALongFiring() {
+        transfer("more", new Row(ANN, FakeVenue.USD, 1_000_000));
+        FakeClient guarded = FakeClient.attached(venue, 0, FakeVenue.OPERATOR, 78);
+        for (long id = 1; id <= Removals.MAX_AT_ONCE + 1; id++) {
+            client.send(buy(id, BTC_USD, 1, 1));
+        }
+        guarded.ask(startTimer(ANN, 0, 100, 78));
+        venue.advanceMillis(100);
+        for (long before = group.bodyBytes; group.bodyBytes == before; ) {
+            venue.turn(0);
+        }
+        Request inFlight = buy(1_000_000, BTC_USD, 1, 1);
+        guarded.send(inFlight);
+        venue.run();
+
+        assertThat(guarded.answer(inFlight.number)).isEqualTo("timer_fired");
+    }
+
+    @Test
     void aTimerRunsFromItsCallAndNotFromTheLeadersLastTurn() {
         answers(buy(1, BTC_USD, 1, 1));
         venue.advanceMillis(20);

@@ -211,7 +211,6 @@ public final class MatchingMachine implements DerivedMachine {
     /** Goes through the rest of a slice, and returns the number of the record for which the entry has no room. */
     private int match(SliceReader rest, int firstRecord) {
         rules.begin(rest.rules());
-        matcher.setLate(rest.isLate());
         int record = firstRecord;
         while (rest.hasNext()) {
             if (rest.isAtRequest()) {
@@ -234,6 +233,7 @@ public final class MatchingMachine implements DerivedMachine {
     /** Returns whether the request is done. */
     private boolean process(int index, boolean expiredLeft) {
         Request request = group[index];
+        matcher.setLate(slice.isLateFor(request.account));
         if (cascade.isUnderWay()) {
             boolean hasHadEvents = cascade.followsRequest();
             if (!cascade.run() || hasHadEvents) {

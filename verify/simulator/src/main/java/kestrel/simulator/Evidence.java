@@ -28,6 +28,7 @@ import kestrel.protocol.operate.SetHalted;
 import kestrel.protocol.operate.SetPairState;
 import kestrel.simworld.Host;
 import kestrel.simworld.World;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Records everything that a simulated run's clients send and get back, and feeds it to the independent checker, which
@@ -51,6 +52,7 @@ final class Evidence {
     /** The same for a halt of the whole venue. */
     private long haltingUntilNanos;
 
+    private @Nullable AbsenceWatch absence;
     private boolean complete = true;
     private boolean finished;
     private int openReads;
@@ -110,7 +112,15 @@ final class Evidence {
         }
     }
 
+    AbsenceWatch watchAbsence(long account) {
+        absence = new AbsenceWatch(account);
+        return absence;
+    }
+
     void sent(Host client, Request request) {
+        if (absence != null) {
+            absence.sent(request);
+        }
         if (tracesClients) {
             world.note(client.name(), "> " + request);
         }
@@ -123,6 +133,9 @@ final class Evidence {
     void heard(Host client, Report report) {
         if (tracesClients) {
             world.note(client.name(), "< " + report);
+        }
+        if (absence != null) {
+            absence.heard(report);
         }
         accepted += report.event == Event.ACCEPTED ? 1 : 0;
         acceptedOrders += report.event == Event.ACCEPTED && report.locked > 0 ? 1 : 0;
@@ -158,6 +171,7 @@ final class Evidence {
         long sentNanos = firstSentNanos.getOrDefault(List.of(report.account, report.clientOrderId), world.nanos());
         return (partitions > 1 || world.rarePaths().containsKey(RarePath.LOG_FORKED))
                 && (sentNanos < Math.max(haltingUntilNanos, restrictedUntilNanos.getOrDefault(report.pair, 0L))
+                        || lateness.followsFiring(report)
                         || ((!trueClocks || world.nanos() - sentNanos >= ClientRecorder.LATE_NANOS)
                                 && lateness.isOverASecond(report)));
     }

@@ -51,6 +51,25 @@ final class Lateness {
                 .anyMatch(entry -> report.timeMicros - entry.micros() > LATE_MICROS);
     }
 
+    /** Whether the order log had fired a timer of the account, and then marked the slice with this request for it. */
+    boolean followsFiring(Report report) {
+        return sites.get().stream()
+                .filter(site -> site.services().contains(ServiceNames.ORDER))
+                .flatMap(site -> site.entries(ServiceNames.ORDER).stream().dropWhile(entry -> !strands(entry, report)))
+                .anyMatch(entry -> accepts(entry, report) && slice.isLateFor(report.account));
+    }
+
+    private boolean strands(Program.Seen entry, Report report) {
+        open(entry, report);
+        return slice.hasNext()
+                && slice.next() == LaneRecord.STRANDED
+                && slice.stranded().contains(report.account);
+    }
+
+    private void open(Program.Seen entry, Report report) {
+        slice.wrap(batch.read(Decoder.of(entry.payload()), ignored).slice(report.shard));
+    }
+
     private static Stream<Program.Seen> beforeHoles(List<Program.Seen> log) {
         return IntStream.range(0, log.size() - 1)
                 .filter(i -> log.get(i + 1).start() > log.get(i).end())
@@ -58,7 +77,7 @@ final class Lateness {
     }
 
     private boolean accepts(Program.Seen entry, Report report) {
-        slice.wrap(batch.read(Decoder.of(entry.payload()), ignored).slice(report.shard));
+        open(entry, report);
         while (slice.hasNext()) {
             if (slice.next() == LaneRecord.REQUEST && isOf(slice.request, report)) {
                 return true;

@@ -11,6 +11,7 @@ import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import kestrel.client.Client;
 import kestrel.pipeline.spec.Role;
+import kestrel.pipeline.spec.ServiceNames;
 import kestrel.protocol.funds.AccountCall;
 import kestrel.simworld.Host;
 import kestrel.simworld.World;
@@ -69,6 +70,11 @@ final class TimerDrill {
         persist(trader, trader::sync);
 
         evidence.timerStarted(account);
+        if (!cluster.holders(ServiceNames.ORDER).isEmpty()) {
+            losePartition(account);
+            await.accept("the partition to return", cluster::isLive);
+            world.runFor(CALM);
+        }
         trader.host().pause(LONGER);
         // These leave as it wakes, ahead of its timer's new start.
         useUpCalls(client, account, LONGER.plus(Dice.millis(random, 10, 600)));
@@ -84,6 +90,27 @@ final class TimerDrill {
             evidence.timerLapsed(account);
         }
         trader.trade(true);
+    }
+
+    /** For about as long as the order log takes to fire the timer, so that the trader's last orders are fresh when it returns. */
+    private void losePartition(long account) {
+        List<Machine> members = cluster.holders(
+                ServiceNames.funds(cluster.wiring().venue().listing().partitionOf(account)));
+        Duration outage = Dice.millis(random, 1100, 2200);
+        AbsenceWatch watch = evidence.watchAbsence(account);
+        switch (random.nextInt(4)) {
+            case 0 -> members.forEach(member -> member.stop(false, outage));
+            case 1 -> members.forEach(member -> member.host.pause(outage));
+            case 2 -> members.stream().filter(member -> !member.leads()).forEach(member -> member.host.pause(outage));
+            default ->
+                new NetworkFaults(world).cutBothWays(hostsOf(members), hostsOf(cluster.holders(ServiceNames.ORDER)), outage);
+        }
+        world.runFor(outage.minusNanos(1));
+        watch.onReturn();
+    }
+
+    private static List<Host> hostsOf(List<Machine> machines) {
+        return machines.stream().map(machine -> machine.host).toList();
     }
 
     /** As reports do that pile up ahead of its answers. */

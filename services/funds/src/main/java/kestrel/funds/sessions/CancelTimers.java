@@ -87,6 +87,11 @@ public final class CancelTimers {
         return timers.keyA(timer);
     }
 
+    /** Whether the row is in use, and for that account. */
+    public boolean isOf(int timer, long account) {
+        return timer < timers.slotLimit() && timers.inUse(timer) && account(timer) == account;
+    }
+
     public long keyTag(int timer) {
         return timers.get(timer, KEY_TAG);
     }

@@ -29,10 +29,12 @@ import kestrel.protocol.funds.Call;
 import kestrel.protocol.funds.Envelope;
 import kestrel.protocol.funds.Reply;
 import kestrel.state.Deadlines;
+import kestrel.state.FiredTimer;
 import kestrel.state.LeaderContext;
 import kestrel.state.Memory;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.agrona.collections.IntArrayList;
+import org.agrona.collections.IntHashSet;
 import org.agrona.collections.Long2LongCounterMap;
 import org.jspecify.annotations.Nullable;
 
@@ -55,9 +57,6 @@ public final class DisconnectTimers {
     private static final long FAILOVER_NANOS = 500 * NANOS_PER_MILLI;
 
     private static final int WORK_PER_TURN = 1024;
-
-    /** A start that is confirmed once the order log has a batch with this stamp. */
-    private record Start(Caller caller, AccountCall.Timer call, long stamp) {}
 
     private final FundsState state;
     private final LeaderContext context;
@@ -88,8 +87,10 @@ public final class DisconnectTimers {
      */
     private final SequencedMap<Integer, Long> unanswered = new LinkedHashMap<>();
 
-    /** By timer. The order log acts for this partition while that is away, so a timer guards nothing until that log knows of it. */
-    private final SequencedMap<Integer, Start> unordered = new LinkedHashMap<>();
+    private final UnorderedCalls unordered;
+
+    /** Those that are firing, and whose sessions this leader has fenced for that. */
+    private final IntHashSet fenced = new IntHashSet();
 
     public DisconnectTimers(
             FundsState state,
@@ -109,6 +110,7 @@ public final class DisconnectTimers {
         this.queues = queues;
         this.clock = clock;
         this.context = context;
+        unordered = new UnorderedCalls(context, clock);
         timers.forEach(this::upgrade);
         timers.forEach(this::track);
         timers.forEach(timer -> {
@@ -116,50 +118,61 @@ public final class DisconnectTimers {
                 announce(timer, true);
             }
         });
+        timers.forEach(timer -> {
+            if (isFiring(timer)) {
+                // A leader of an earlier release may have begun it, with no fence.
+                fence(timer);
+            }
+        });
         restartAll();
     }
 
     /** For a sender that may trade the account. No limit refuses a renewal, or the stop of a timer that runs. */
     public void submit(Caller caller, Throttle throttle, AccountCall.Timer call) {
+        if (unordered.holds(caller, call)) {
+            return;
+        }
         int timer = timers.find(caller.keyTag(), call.name(), call.account());
         Reason fault = fault(caller, call, timer);
+        boolean changes = call.step() != Step.RENEW && call.generation() == generationOf(timer, caller.keyTag());
+        if (fault == null && changes) {
+            fault = obstacle(caller.keyTag(), throttle, call, timer);
+        }
         if (fault != null) {
             outbox.fail(caller, call.callId(), fault);
             return;
         }
-        long generation = generationOf(timer, caller.keyTag());
-        if (call.step() != Step.RENEW && call.generation() == generation) {
-            Reason obstacle = obstacle(caller.keyTag(), throttle, call, timer);
-            if (obstacle != null) {
-                outbox.fail(caller, call.callId(), obstacle);
-                return;
-            }
+        // Nothing that the order log has done can change these answers.
+        boolean isSettled = changes ? timer == NONE && call.step() == Step.STOP : timer == NONE || stateOf(timer) == State.FIRED;
+        if (changes) {
             timer = change(timer, caller.keyTag(), call);
         }
-        long stamp = context.stampFloor() + 1;
-        if (call.step() == Step.START
-                && timer != NONE
-                && isAsAsked(timer, call)
-                && context.laneStamp(stamp) == LeaderContext.NOT_ORDERED) {
-            deadlines.remove(timer, 0);
-            unanswered.remove(timer);
-            unordered.putLast(timer, new Start(caller, call, stamp));
-            context.requestSeal();
-        } else {
+        boolean renews = renews(timer, call);
+        if (!unordered.mustWait() || isSettled) {
             outbox.reply(caller, answer(caller, call, timer));
+        } else if (changes || unordered.hasRoom(timer, renews)) {
+            unordered.hold(caller, call, timer, renews);
+        } else {
+            outbox.fail(caller, call.callId(), Reason.RESULTS_PENDING);
         }
     }
 
-    private void confirmOrderedStarts() {
-        while (!unordered.isEmpty()
-                && context.laneStamp(unordered.firstEntry().getValue().stamp) != LeaderContext.NOT_ORDERED) {
-            Start start = unordered.pollFirstEntry().getValue();
-            int timer = timers.find(start.caller.keyTag(), start.call.name(), start.call.account());
-            outbox.reply(start.caller, answer(start.caller, start.call, timer));
-        }
-        if (!unordered.isEmpty()) {
-            context.awaitFeedback();
-        }
+    public void answerOrderedCalls() {
+        unordered.release((caller, call, isOrdered) -> {
+            int timer = timers.find(caller.keyTag(), call.name(), call.account());
+            if (isOrdered && !isFiring(timer)) {
+                outbox.reply(caller, answer(caller, call, timer));
+                return;
+            }
+            if (renews(timer, call)) {
+                renew(timer, caller);
+            }
+            outbox.fail(caller, call.callId(), Reason.RESULTS_PENDING);
+        });
+    }
+
+    private boolean renews(int timer, AccountCall.Timer call) {
+        return timer != NONE && timers.isRunning(timer) && isAsAsked(timer, call);
     }
 
     private Reply answer(Caller caller, AccountCall.Timer call, int timer) {
@@ -183,13 +196,10 @@ public final class DisconnectTimers {
             return;
         }
         int timer = timers.find(caller.keyTag(), renewal.name(), renewal.account());
-        if (timer != NONE
+        if (renews(timer, renewal)
                 && sender.allows(Key.Access.TRADE, renewal.account())
                 && fault(caller, renewal, timer) == null
-                && timers.isRunning(timer)
-                && isAsAsked(timer, renewal)
-                && !unanswered.containsKey(timer)
-                && !unordered.containsKey(timer)) {
+                && !unanswered.containsKey(timer)) {
             schedule(timer, 0);
         }
     }
@@ -216,7 +226,6 @@ public final class DisconnectTimers {
 
     /** Fires what is due, and returns whether there is more to do at once. */
     public boolean work() {
-        confirmOrderedStarts();
         while (!unanswered.isEmpty() && unanswered.firstEntry().getValue() < context.committedStamp()) {
             schedule(unanswered.pollFirstEntry().getKey(), 0);
         }
@@ -225,6 +234,9 @@ public final class DisconnectTimers {
             if (!state.owns(timers.account(timer))) {
                 // It runs on in the partition that has the account now.
                 forget(timer);
+            } else if (timers.isRunning(timer) && unordered.isRenewing(timer)) {
+                // Its client may renew only once it has the answer, and that starts the timeout again.
+                deadlines.remove(timer, 0);
             } else if (unreadUntilNanos(timer) > clock.now()) {
                 deadlines.set(timer, 0, unreadUntilNanos(timer));
             } else if (!mayBeRenewed(timer) && removals.isReady(timers.account(timer), Request.ALL_PAIRS)) {
@@ -250,6 +262,16 @@ public final class DisconnectTimers {
         });
     }
 
+    /** The order log went by the batches that it had. So the timer may since have been stopped or changed here, by a call that has no answer yet. */
+    public void onFiredInAbsence(FiredTimer fired) {
+        int timer = fired.timer();
+        if (timers.isOf(timer, fired.account())
+                && state.owns(fired.account())
+                && (timers.isRunning(timer) || timers.timeoutMillis(timer) == STOPPED)) {
+            beginFiring(timer);
+        }
+    }
+
     public boolean isAnyDue() {
         return deadlines.isDue(clock.now() + FIRING * NANOS_PER_MILLI);
     }
@@ -269,17 +291,21 @@ public final class DisconnectTimers {
                 : millis != 0) {
             return Reason.BAD_TIME;
         }
-        if (call.step() == Step.START && unordered.containsKey(timer)) {
-            return Reason.RESULTS_PENDING;
-        }
         // A firing that has begun is finished, by this leader or the next, before any call can touch the timer.
-        return timer != NONE && timers.timeoutMillis(timer) == FIRING ? Reason.RESULTS_PENDING : null;
+        return isFiring(timer) ? Reason.RESULTS_PENDING : null;
+    }
+
+    private boolean isFiring(int timer) {
+        return timer != NONE && timers.timeoutMillis(timer) == FIRING;
     }
 
     private @Nullable Reason obstacle(long keyTag, Throttle throttle, AccountCall.Timer call, int timer) {
         boolean running = stateOf(timer) == State.RUNNING;
         if (state.isPaused()) {
             return Reason.SHARD_RECOVERING;
+        }
+        if (!unordered.hasRoom(timer, call.step() == Step.START)) {
+            return Reason.RESULTS_PENDING;
         }
         if (call.step() == Step.STOP && running) {
             return null;
@@ -349,7 +375,7 @@ public final class DisconnectTimers {
         queues.refuseWaitingOrders(account);
         int sent = removals.removeAll(account, Request.ALL_PAIRS, Removal.DISCONNECT);
         if (sent < Removals.MAX_AT_ONCE) {
-            timers.sessions(timer).forEach(session -> sessions.fence(timers.keyTag(timer), session, account));
+            fence(timer);
             advance(timer, timers.generation(timer) + 1, FIRED, 0);
         } else if (timers.isRunning(timer)) {
             beginFiring(timer);
@@ -357,9 +383,19 @@ public final class DisconnectTimers {
         return sent;
     }
 
+    /** The client may hear of the first cancelled order long before the last has been found, so the fence does not wait for that. */
     private void beginFiring(int timer) {
         advance(timer, timers.generation(timer), FIRING, 0);
+        fence(timer);
         deadlines.set(timer, 0, clock.now());
+    }
+
+    private void fence(int timer) {
+        if (fenced.add(timer)) {
+            long account = timers.account(timer);
+            queues.refuseWaitingOrders(account);
+            timers.sessions(timer).forEach(session -> sessions.fence(timers.keyTag(timer), session, account));
+        }
     }
 
     private long unreadUntilNanos(int timer) {
@@ -426,7 +462,7 @@ public final class DisconnectTimers {
     }
 
     private boolean isLive(int timer) {
-        return timers.isRunning(timer) || timers.timeoutMillis(timer) == FIRING;
+        return timers.isRunning(timer) || isFiring(timer);
     }
 
     private void track(int timer) {
@@ -445,5 +481,6 @@ public final class DisconnectTimers {
         deadlines.remove(timer, 0);
         unanswered.remove(timer);
         renewers.remove(timer);
+        fenced.remove(timer);
     }
 }

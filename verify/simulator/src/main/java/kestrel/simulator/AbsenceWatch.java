@@ -1,0 +1,50 @@
+package kestrel.simulator;
+
+import java.util.HashSet;
+import java.util.Set;
+import kestrel.client.Event;
+import kestrel.client.Report;
+import kestrel.protocol.Removal;
+import kestrel.protocol.Request;
+
+/**
+ * Checks that nothing which an account sent while its partition was away outlives its timer. The timer cannot be started again
+ * before the partition is back, so such a request may rest or trade only ahead of the firing.
+ */
+final class AbsenceWatch {
+    private final long account;
+    private final Set<Long> sentInAbsence = new HashSet<>();
+    private boolean isAway = true;
+    private long firedMicros = Long.MAX_VALUE;
+
+    /** From the start of the absence, for an account whose only session is under cancel on disconnect. */
+    AbsenceWatch(long account) {
+        this.account = account;
+    }
+
+    void onReturn() {
+        isAway = false;
+    }
+
+    void sent(Request request) {
+        if (request.account == account) {
+            var _ = isAway ? sentInAbsence.add(request.clientOrderId) : sentInAbsence.remove(request.clientOrderId);
+        }
+    }
+
+    void heard(Report report) {
+        if (report.account != account) {
+            return;
+        }
+        if (isAway && report.removal == Removal.DISCONNECT) {
+            firedMicros = Math.min(firedMicros, report.timeMicros);
+        }
+        if ((report.event == Event.RESTING || report.event == Event.WAITING || report.event == Event.FILL)
+                && report.request != null
+                && sentInAbsence.contains(report.request.clientOrderId)
+                && report.timeMicros >= firedMicros
+                && !isAway) {
+            throw new IllegalStateException("a request outlived the timer that fired in its partition's absence: " + report);
+        }
+    }
+}

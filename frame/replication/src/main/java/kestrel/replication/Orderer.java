@@ -315,7 +315,8 @@ final class Orderer implements LogAuthor {
     /** The partition accepted these requests before it heard that their accounts' timers had fired, however fresh its batch is. */
     private void markFiredAccounts(int source, Decoder slice, Encoder out) {
         SortedSet<Long> accounts = new TreeSet<>();
-        SliceReader records = new SliceReader().wrap(new Decoder().wrap(slice.array(), slice.offset(), slice.remaining()));
+        SliceReader records =
+                new SliceReader().wrap(new Decoder().wrap(slice.array(), slice.offset(), slice.remaining()));
         while (records.hasNext()) {
             if (records.next() == LaneRecord.REQUEST && machine.absences.hasFired(source, records.request.account)) {
                 accounts.add(records.request.account);
@@ -366,8 +367,8 @@ final class Orderer implements LogAuthor {
         relieved.set(absent);
         AbsentPartitionTimers.away(absent, millis, absenceRecords);
         append(micros, present);
-        group.note("funds partition " + absent + " has been away for " + millis
-                + " ms; the others trade on, and " + due.size() + " more of its timers end their accounts' orders");
+        group.note("funds partition " + absent + " has been away for " + millis + " ms; the others trade on, and "
+                + due.size() + " more of its timers end their accounts' orders");
     }
 
     /** Has the open entry record that the source's next batch is done with, and any partition that forks there. */

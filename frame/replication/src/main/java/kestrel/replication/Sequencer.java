@@ -117,7 +117,8 @@ final class Sequencer implements LogAuthor, QuotaScheduler.Rounds {
                 describe(new Round()));
         if (runner.hasNamedTimers()
                 && clock.micros() - Stamp.micros(log.lastStamp()) > 1000 * OverdueBatches.AWAY_MILLIS / 2) {
-            order.awaitNewsOfTimers(seals.stampFloor() + 1, group.host.platform().nanos());
+            order.awaitNewsOfTimers(
+                    seals.stampFloor() + 1, group.host.platform().nanos());
         }
     }
 
@@ -237,8 +238,9 @@ final class Sequencer implements LogAuthor, QuotaScheduler.Rounds {
         if (awaitsCommits()) {
             return running.isEmpty() ? sealAt() : Agent.IDLE;
         }
-        long requestsDue =
-                quotas.isOn() ? Math.min(holdsDue, quotas.dueAtNanos()) : inbox.isEmpty() ? Agent.IDLE : Math.max(nowNanos, order.requestsDueAtNanos());
+        long requestsDue = quotas.isOn()
+                ? Math.min(holdsDue, quotas.dueAtNanos())
+                : inbox.isEmpty() ? Agent.IDLE : Math.max(nowNanos, order.requestsDueAtNanos());
         long due = Math.min(requestsDue, Math.min(running.isEmpty() ? workAt : Agent.IDLE, sealAt()));
         return Math.max(due, nextRoundAt());
     }

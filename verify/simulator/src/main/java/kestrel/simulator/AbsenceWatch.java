@@ -44,7 +44,8 @@ final class AbsenceWatch {
                 && sentInAbsence.contains(report.request.clientOrderId)
                 && report.timeMicros >= firedMicros
                 && !isAway) {
-            throw new IllegalStateException("a request outlived the timer that fired in its partition's absence: " + report);
+            throw new IllegalStateException(
+                    "a request outlived the timer that fired in its partition's absence: " + report);
         }
     }
 }

@@ -103,7 +103,8 @@ final class TimerDrill {
             case 1 -> members.forEach(member -> member.host.pause(outage));
             case 2 -> members.stream().filter(member -> !member.leads()).forEach(member -> member.host.pause(outage));
             default ->
-                new NetworkFaults(world).cutBothWays(hostsOf(members), hostsOf(cluster.holders(ServiceNames.ORDER)), outage);
+                new NetworkFaults(world)
+                        .cutBothWays(hostsOf(members), hostsOf(cluster.holders(ServiceNames.ORDER)), outage);
         }
         world.runFor(outage.minusNanos(1));
         watch.onReturn();

@@ -186,17 +186,16 @@ class AbsentTimersTest extends FixScene {
 
     private void leave(Absence absence, long millis) {
         Duration duration = Duration.ofMillis(millis);
-        Consumer<Machine> fault =
-                switch (absence) {
-                    case KILLED -> member -> member.stop(false, duration);
-                    case PAUSED, FOLLOWERS_PAUSED -> member -> member.host.pause(duration);
-                    case CUT_FROM_THE_ORDER_LOG ->
-                        member -> new NetworkFaults(world)
-                                .cutBothWays(
-                                        List.of(member.host),
-                                        orderLog().stream().map(other -> other.host).toList(),
-                                        duration);
-                };
+        Consumer<Machine> fault = switch (absence) {
+            case KILLED -> member -> member.stop(false, duration);
+            case PAUSED, FOLLOWERS_PAUSED -> member -> member.host.pause(duration);
+            case CUT_FROM_THE_ORDER_LOG ->
+                member -> new NetworkFaults(world)
+                        .cutBothWays(
+                                List.of(member.host),
+                                orderLog().stream().map(other -> other.host).toList(),
+                                duration);
+        };
         partition().stream()
                 .filter(member -> absence != Absence.FOLLOWERS_PAUSED || !member.leads())
                 .forEach(fault);

@@ -143,7 +143,8 @@ public final class DisconnectTimers {
             return;
         }
         // Nothing that the order log has done can change these answers.
-        boolean isSettled = changes ? timer == NONE && call.step() == Step.STOP : timer == NONE || stateOf(timer) == State.FIRED;
+        boolean isSettled =
+                changes ? timer == NONE && call.step() == Step.STOP : timer == NONE || stateOf(timer) == State.FIRED;
         if (changes) {
             timer = change(timer, caller.keyTag(), call);
         }

@@ -203,9 +203,34 @@ public final class Rules {
         return reach(Rulebook.V0_7);
     }
 
+    /** A shard clears expired orders out of every kind of taker's way, and no fill of any kind passes an expiry time. */
+    public boolean checkExpiryAtEveryFill() {
+        return reach(Rulebook.V0_8);
+    }
+
+    /** A replace that may have been meant for an {@code oco} before its trigger does not move it afterwards. */
+    public boolean keepTriggeredOcosInPlace() {
+        return reach(Rulebook.V0_8);
+    }
+
     /** Each transfer has an id, and a venue that is no test confirms only the withdrawals that its witness has. */
     public boolean recordPayouts() {
         return reach(Rulebook.V0_7);
+    }
+
+    /** The payout log has the transfers that failed too, and a restored venue fails them again. */
+    public boolean recordFailedRows() {
+        return reach(Rulebook.V0_8);
+    }
+
+    /** A withdrawal that an operator books by hand after a restore is marked, and has no id that custody would pay. */
+    public boolean markBookings() {
+        return reach(Rulebook.V0_8);
+    }
+
+    /** Funds keeps copies of the payout log's latest records, to mend its witness from. */
+    public boolean copyPayoutRecords() {
+        return reach(Rulebook.V0_8);
     }
 
     private boolean reach(Rulebook rulebook) {

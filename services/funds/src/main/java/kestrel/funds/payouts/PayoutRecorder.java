@@ -10,9 +10,11 @@ import kestrel.protocol.Reason;
 import kestrel.protocol.Venue;
 import kestrel.protocol.operate.SetHalted;
 import kestrel.protocol.payout.Payout;
+import kestrel.protocol.payout.PayoutCursor;
 import kestrel.protocol.payout.PayoutRecord;
 import kestrel.protocol.payout.PayoutRecord.Paid;
 import kestrel.protocol.payout.PayoutWitness;
+import kestrel.protocol.payout.Upkeep;
 import kestrel.protocol.payout.WitnessRequest;
 import kestrel.protocol.payout.WitnessRequest.Report;
 import kestrel.state.LeaderContext;
@@ -25,6 +27,7 @@ import org.jspecify.annotations.Nullable;
 public final class PayoutRecorder {
     private static final int MAX_UNRECORDED = 16_384;
     private static final int MAX_RECORD_BYTES = 128 * 1024;
+    private static final int MAX_RECORD_FAILURES = 2048;
     private static final long POLL_GAP_NANOS = 1_000_000_000;
     private static final long RETRY_NANOS = 200_000_000;
 
@@ -36,6 +39,7 @@ public final class PayoutRecorder {
     private final Recorder recorder;
     private final Waiters waiters;
     private final Consumer<Venue> configure;
+    private final UpkeepPlan upkeep;
     private @Nullable Running running;
     private @Nullable Running wanted;
     private long firstHash;
@@ -54,6 +58,7 @@ public final class PayoutRecorder {
         this.recorder = recorder;
         this.waiters = waiters;
         this.configure = configure;
+        upkeep = new UpkeepPlan(payouts.copies);
     }
 
     /** Why no withdrawal may be decided now, or null. {@link Reason#RESULTS_PENDING} is worth a short wait. */
@@ -73,6 +78,28 @@ public final class PayoutRecorder {
                 || payouts.lacksClaim()
                 || payouts.unrecorded().size() >= MAX_UNRECORDED;
         return obstacle != null ? obstacle : waits ? Reason.RESULTS_PENDING : null;
+    }
+
+    /** Likewise for a deposit. A restored venue first learns from the witness which ones failed in the history that it undid. */
+    public @Nullable Reason againstDeposit() {
+        boolean isRestored = state.reopening.isAwaited();
+        if (isSuperseded() && !isRestored) {
+            return Reason.SUPERSEDED;
+        }
+        boolean mayLackFailures = state.rules.recordFailedRows()
+                && payouts.lacksClaim()
+                && !payouts.isContradicted()
+                && (isBehindClaim(venue()) || (isRestored && !isAtEnd()));
+        return mayLackFailures ? reasonToWait() : null;
+    }
+
+    /** Why no further row may fail for now, or null. */
+    public @Nullable Reason againstFailure() {
+        return payouts.unrecordedFailures.values().size() >= MAX_UNRECORDED ? reasonToWait() : null;
+    }
+
+    Reason reasonToWait() {
+        return trouble().isEmpty() ? Reason.RESULTS_PENDING : Reason.WITNESS_AWAY;
     }
 
     /** Why the withdrawals that wait for the witness will not be recorded soon, or null. */
@@ -120,6 +147,11 @@ public final class PayoutRecorder {
                     recorder.readPayouts(record);
                 }
             }
+            Upkeep asked = ended.errand.upkeep();
+            Upkeep.Findings findings = report.findings();
+            if (asked != null && findings != null) {
+                upkeep.onFindings(asked, findings);
+            }
             isAtEnd = report.isAtEnd();
             hasReachedEnd |= isAtEnd;
             trouble = "";
@@ -160,18 +192,32 @@ public final class PayoutRecorder {
         if (!venue.witness().exists() || payouts.isContradicted() || (!trouble.isEmpty() && waiters.now() < readAt)) {
             return null;
         }
-        if (isAtEnd && !payouts.lacksClaim() && !payouts.unrecorded().isEmpty()) {
+        boolean hasNews = !payouts.unrecorded().isEmpty() || !payouts.unrecordedFailures.isEmpty();
+        if (isAtEnd && !payouts.lacksClaim() && hasNews) {
             int count = Payout.writeAll(payouts.unrecorded(), MAX_RECORD_BYTES, new Encoder());
             Paid paid = new Paid(
                     venue.listing().history(),
-                    payouts.unrecorded().stream().limit(count).toList());
-            return new Running(new WitnessRequest(payouts.cursor(), paid), null);
+                    payouts.unrecorded().stream().limit(count).toList(),
+                    state.rules.recordFailedRows()
+                            ? payouts.unrecordedFailures.values().stream()
+                                    .limit(MAX_RECORD_FAILURES)
+                                    .toList()
+                            : null);
+            return routine(paid);
         }
-        // The first partition has claimed, and this one's orders wait until it has read that far.
-        boolean isBehindClaim = payouts.lastClaim().epoch() < venue.witness().epoch();
-        return !isAtEnd || isBehindClaim || waiters.now() >= readAt
-                ? new Running(new WitnessRequest(payouts.cursor(), null), null)
-                : null;
+        return !isAtEnd || isBehindClaim(venue) || waiters.now() >= readAt ? routine(null) : null;
+    }
+
+    /** Whether the first partition has claimed, and this one's orders wait until it has read that far. */
+    private boolean isBehindClaim(Venue venue) {
+        return payouts.lastClaim().epoch() < venue.witness().epoch();
+    }
+
+    private Running routine(@Nullable Paid append) {
+        PayoutCursor from = payouts.cursor();
+        boolean hasSeenEnd = hasReachedEnd && !payouts.lacksClaim();
+        return new Running(
+                new WitnessRequest(from, append, hasSeenEnd, upkeep.next(from.number(), waiters.now())), null);
     }
 
     private void followLastClaim() {

@@ -24,7 +24,7 @@ in the testers' runs, from 30 ms to 9 s. Only the order log sees both the firing
 | **The order log marks the slice with the accounts** | Chosen. It decodes a partition's slices only while that partition has firings to hear of, which is for a few batches. A shard tests one empty list |
 
 The wait of the first option remains, so that the usual case, a partition that was killed, gives the refusal `timer_fired`, and not an acknowledgement and then `stale`.
-Only a leader that has timers, and whose log has been silent for half a second, waits. It waits for one round trip, and at most 250 ms, so an ordinary failover is no slower.
+Only a leader whose log has been silent for half a second waits. It waits for one round trip, and at most 2 s, so an ordinary failover is no slower. [Stopgaps](stopping-without-partition-0.md) use the same wait.
 
 ## Which timers have fired
 

@@ -100,7 +100,7 @@ public final class ApiServers implements AutoCloseable {
     public Directory directory() {
         Venue latest = Objects.requireNonNull(venue);
         Directory known = directory;
-        if (known == null || known.venue().version() != latest.version()) {
+        if (known == null || known.venue().version() != latest.version() || latest.isLaterThan(known.venue())) {
             known = new Directory(latest);
             directory = known;
         }

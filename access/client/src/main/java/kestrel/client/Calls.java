@@ -103,6 +103,8 @@ final class Calls {
         }
     }
 
+    private record Fallback(CompletableFuture<?> work, Runnable task, long dueNanos) {}
+
     private final Platform platform;
     private final Dialer gateway;
     private final long timeoutNanos;
@@ -113,6 +115,7 @@ final class Calls {
     private final TreeMap<Long, Open> open = new TreeMap<>();
     private final TreeMap<Long, Open> unsent = new TreeMap<>();
     private final ArrayDeque<Open> dispensable = new ArrayDeque<>(0);
+    private final ArrayDeque<Fallback> fallbacks = new ArrayDeque<>(0);
     /** When each partition last replied. */
     private final Map<Integer, Long> heardNanos = new HashMap<>();
 
@@ -148,9 +151,29 @@ final class Calls {
 
     /** Gives false in place of an answer that is still missing after a failover's time, while the gateway lacks a partition. */
     CompletableFuture<Boolean> makeUnlessAway(int partition, LongFunction<Call> call) {
+        return askUnlessAway(partition, call).thenApply(reply -> !(reply instanceof Reply.Failed));
+    }
+
+    /** The same, with the answer or else {@link Reply.Failed}. */
+    CompletableFuture<Reply> askUnlessAway(int partition, LongFunction<Call> call) {
         Open made = new Open(nextId(), () -> partition, call.apply(nextId()), platform.nanos() + timeoutNanos);
         dispensable.add(made);
-        return add(made, MAX_OPEN).thenApply(reply -> !(reply instanceof Reply.Failed));
+        return add(made, MAX_OPEN);
+    }
+
+    /** Runs the task once, if {@code work} takes longer than a failover while the gateway lacks a partition. */
+    void ifHeldUpByAbsence(CompletableFuture<?> work, Runnable task) {
+        fallbacks.add(new Fallback(work, task, platform.nanos() + PartitionOutages.AWAY_NANOS));
+        wake.run();
+    }
+
+    /** Returns when to look again. */
+    private long fallBack(long nowNanos) {
+        fallbacks.removeIf(each -> each.work.isDone());
+        while (!fallbacks.isEmpty() && gateway.lacksPartition() && nowNanos >= fallbacks.element().dueNanos) {
+            fallbacks.remove().task.run();
+        }
+        return fallbacks.isEmpty() ? Agent.IDLE : nowNanos + PartitionOutages.AWAY_NANOS / 4;
     }
 
     /** Returns when to look again. */
@@ -351,7 +374,7 @@ final class Calls {
             Open late = open.firstEntry().getValue();
             remove(late).completeExceptionally(new ClientException(ClientException.TIMED_OUT, whyLate(late)));
         }
-        long due = dispense(nowNanos);
+        long due = Math.min(dispense(nowNanos), fallbacks.isEmpty() ? Agent.IDLE : fallBack(nowNanos));
         if (open.isEmpty()) {
             return Agent.IDLE;
         }
@@ -367,8 +390,11 @@ final class Calls {
         if (late.lastRefusal == null) {
             return "no reply from funds; " + gateway.describe();
         }
-        return "it was last refused as " + Words.of(late.lastRefusal)
-                + (late.lastRefusal == Reason.RESULTS_PENDING ? ", since a shard or settlement is down or behind" : "");
+        String refused = "it was last refused as " + Words.of(late.lastRefusal);
+        if (late.lastRefusal != Reason.RESULTS_PENDING) {
+            return refused;
+        }
+        return refused + ", since " + (late.call instanceof AccountCall.Timer ? "the order log" : "a shard or settlement") + " is down or behind";
     }
 
     /** Calls to a partition that is away time out early, if they keep those to another from being sent. */

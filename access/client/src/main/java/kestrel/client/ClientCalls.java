@@ -144,6 +144,7 @@ public abstract sealed class ClientCalls permits Client {
 
     /**
      * Has an operator's action decided once. Completes, with the venue as it then is, when every funds partition obeys it.
+     * A halt, a freeze or a revocation waits for none that is away, but for that of the frozen account.
      * Fails with the code {@code declined} if it does not fit the venue.
      */
     public CompletableFuture<Venue> operate(Operation operation) {
@@ -165,7 +166,7 @@ public abstract sealed class ClientCalls permits Client {
 
     /** The configuration, without the hashes of keys. Needs an operator's key. */
     public CompletableFuture<Venue> venue() {
-        return query(queries -> queries.venue(0, 0));
+        return query(Queries::venue);
     }
 
     /** For the venue's operator. See {@link kestrel.protocol.funds.Call.Rebook}. */

@@ -1,5 +1,9 @@
 package kestrel.client;
 
+import java.util.stream.Stream;
+import java.util.TreeMap;
+import java.util.SortedMap;
+import kestrel.protocol.operate.Stopgap;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -193,11 +197,91 @@ final class Queries {
     }
 
     CompletableFuture<Venue> operate(long operationId, Operation operation) {
+        CompletableFuture<Venue> result = operateInFirst(operationId, operation);
+        if (operation.onlyStops() && partitions() > 1) {
+            stopIfHeldUp(operationId, operation, result);
+        }
+        return result;
+    }
+
+    /** Partition 0's, or another's while that is away. */
+    CompletableFuture<Venue> venue() {
+        CompletableFuture<Venue> result = venue(0, 0);
+        for (int other = 1; other < partitions(); other++) {
+            int partition = other;
+            calls.ifHeldUpByAbsence(result, () -> {
+                var _ = venue(partition, 0).thenAccept(result::complete);
+            });
+        }
+        return result;
+    }
+
+    /** The call to partition 0 stays open beside this, so it gives the answer if that partition returns, and sets the time limit. */
+    private void stopIfHeldUp(long operationId, Operation stop, CompletableFuture<Venue> result) {
+        calls.ifHeldUpByAbsence(result, () -> {
+            var _ = stopInOthers(operationId, stop).whenComplete((after, failure) -> {
+                if (after != null) {
+                    result.complete(after);
+                } else if (failure != null && failure.getCause() instanceof ClientException cause && (cause.wasDeclined() || cause.reason() == Reason.FORBIDDEN)) {
+                    result.completeExceptionally(failure);
+                } else {
+                    stopIfHeldUp(operationId, stop, result);
+                }
+            });
+        });
+    }
+
+    /** Makes a {@link Stopgap}. The result is null unless every partition that runs obeys it, and the action needs no other. */
+    private CompletableFuture<@Nullable Venue> stopInOthers(long operationId, Operation stop) {
+        return venuesOfPresent().thenCompose(present -> {
+            Venue known = present.values().stream().findFirst().orElse(null);
+            if (known == null || present.containsKey(0) || !known.rulebook().includes(Rulebook.V0_8)) {
+                return CompletableFuture.completedFuture(null);
+            }
+            boolean lacksNone = IntStream.range(0, known.ownership().partitions())
+                    .noneMatch(partition -> stop.needs(partition, known) && !present.containsKey(partition));
+            return askEach(present.keySet().stream(), id -> new Call.Operate(id, operationId, stop))
+                    .thenCompose(answers -> {
+                        answers.values().forEach(answer -> requireTaken((Reply.Decided) answer));
+                        return lacksNone && answers.size() == present.size()
+                                ? venue(present.firstKey(), 0).thenApply(after -> after)
+                                : CompletableFuture.completedFuture(null);
+                    });
+        });
+    }
+
+    private CompletableFuture<SortedMap<Integer, Venue>> venuesOfPresent() {
+        return askEach(IntStream.range(0, partitions()).boxed(), id -> new Call.ReadVenue(id, 0))
+                .thenApply(answers -> {
+                    SortedMap<Integer, Venue> venues = new TreeMap<>();
+                    answers.forEach((partition, answer) -> venues.put(partition, ((Reply.Configured) answer).venue()));
+                    return venues;
+                });
+    }
+
+    /** The answers of those that are not away, by partition. */
+    private CompletableFuture<Map<Integer, Reply>> askEach(Stream<Integer> partitions, LongFunction<Call> call) {
+        Map<Integer, Reply> answers = new TreeMap<>();
+        return CompletableFuture.allOf(partitions
+                        .map(partition -> calls.askUnlessAway(partition, call).thenAccept(reply -> {
+                            if (!(reply instanceof Reply.Failed)) {
+                                answers.put(partition, reply);
+                            }
+                        }))
+                        .toArray(CompletableFuture<?>[]::new))
+                .thenApply(_ -> answers);
+    }
+
+    private static void requireTaken(Reply.Decided decided) {
+        if (decided.venueVersion() == Reply.Decided.DECLINED) {
+            throw new ClientException(ClientException.DECLINED, decided.whyDeclined());
+        }
+    }
+
+    private CompletableFuture<Venue> operateInFirst(long operationId, Operation operation) {
         return calls.make(0, id -> new Call.Operate(id, operationId, operation), Reply.Decided.class)
                 .thenCompose(decided -> {
-                    if (decided.venueVersion() == Reply.Decided.DECLINED) {
-                        throw new ClientException(ClientException.DECLINED, decided.whyDeclined());
-                    }
+                    requireTaken(decided);
                     CompletableFuture<Venue> all = venue(0, decided.venueVersion())
                             .thenCompose(after -> CompletableFuture.allOf(IntStream.range(1, partitions())
                                             .mapToObj(partition -> obeys(

@@ -192,7 +192,7 @@ final class BinaryApi implements Agent {
 
     /** Call it before any more reports are sent, since it closes the connections of revoked keys. */
     void followVenue() {
-        if (services != null && venue != null && services.venue().version() != venue.version()) {
+        if (services != null && venue != null && services.venue().isLaterThan(venue)) {
             boolean listingChanged = !services.venue().listing().equals(venue.listing());
             venue = services.venue();
             List.copyOf(connections).forEach(connection -> connection.onVenueChanged(listingChanged));

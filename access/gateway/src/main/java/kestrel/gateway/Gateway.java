@@ -208,7 +208,7 @@ public final class Gateway implements Agent {
         Venue venue = backend.venue();
         if (services != null
                 && venue != null
-                && venue.version() > services.venue().version()) {
+                && venue.isLaterThan(services.venue())) {
             services.configure(venue);
             if (live) {
                 venueListener.accept(venue);

@@ -45,7 +45,7 @@ public final class SliceWriter {
         output().u8(LATE_BYTE);
     }
 
-    /** In place of {@link #late}, where only these accounts' requests are: their timers have fired. They are in rising order. */
+    /** In place of {@link #late}, where only these accounts' requests are: their timers have fired, or an operator has stopped them. They are in rising order. */
     public void lateFor(List<Long> accounts) {
         output().u8(LATE_FOR_BYTE).list(accounts, (account, to) -> to.varint(account));
     }

@@ -1,5 +1,6 @@
 package kestrel.protocol;
 
+import kestrel.protocol.operate.Stopgaps;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.function.Function;
@@ -8,7 +9,7 @@ import kestrel.protocol.payout.PayoutWitness;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The configuration held in the funds log. Partition 0 decides it, and each change raises the version.
+ * The configuration held in the funds log. Partition 0 decides it, and each change raises the version. Only {@link Stopgaps} do not.
  *
  * @param frozen accounts, in rising order
  * @param rulebook the active one. Each partition begins it in its next batch
@@ -24,7 +25,8 @@ public record Venue(
         Sites sites,
         boolean owesFence,
         AccountTerms terms,
-        PayoutWitness witness) {
+        PayoutWitness witness,
+        Stopgaps stopgaps) {
     /** No release has stored a venue of version zero, so a zero there announces a block of {@link Extra} fields. */
     private static final int HAS_FIELDS = 0;
 
@@ -38,7 +40,9 @@ public record Venue(
         HAS_TERMS,
         /** See {@link Sites#cut}. */
         CUT,
-        WITNESS;
+        WITNESS,
+        /** Says that {@link Stopgaps} follow the terms. */
+        HAS_STOPGAPS;
 
         @Override
         public int tag() {
@@ -58,15 +62,15 @@ public record Venue(
                 Sites.FIRST,
                 false,
                 AccountTerms.EMPTY,
-                PayoutWitness.NONE);
+                PayoutWitness.NONE, Stopgaps.NONE);
     }
 
     public Venue nextVersion() {
-        return new Venue(version + 1, listing, keys, placement, frozen, rulebook, sites, owesFence, terms, witness);
+        return new Venue(version + 1, listing, keys, placement, frozen, rulebook, sites, owesFence, terms, witness, stopgaps);
     }
 
     public Venue withListing(Listing next) {
-        return new Venue(version, next, keys, placement, frozen, rulebook, sites, owesFence, terms, witness);
+        return new Venue(version, next, keys, placement, frozen, rulebook, sites, owesFence, terms, witness, stopgaps);
     }
 
     /** The listing by which funds divides the accounts. It has a new partition a moment before clients are told of it. */
@@ -82,35 +86,44 @@ public record Venue(
     }
 
     public Venue withKeys(List<Key> next) {
-        return new Venue(version, listing, next, placement, frozen, rulebook, sites, owesFence, terms, witness);
+        return new Venue(version, listing, next, placement, frozen, rulebook, sites, owesFence, terms, witness, stopgaps);
     }
 
     public Venue withPlacement(Placement next) {
-        return new Venue(version, listing, keys, next, frozen, rulebook, sites, owesFence, terms, witness);
+        return new Venue(version, listing, keys, next, frozen, rulebook, sites, owesFence, terms, witness, stopgaps);
     }
 
     public Venue withFrozen(List<Long> next) {
-        return new Venue(version, listing, keys, placement, next, rulebook, sites, owesFence, terms, witness);
+        return new Venue(version, listing, keys, placement, next, rulebook, sites, owesFence, terms, witness, stopgaps);
     }
 
     public Venue withRulebook(Rulebook next) {
-        return new Venue(version, listing, keys, placement, frozen, next, sites, owesFence, terms, witness);
+        return new Venue(version, listing, keys, placement, frozen, next, sites, owesFence, terms, witness, stopgaps);
     }
 
     public Venue withSites(Sites next) {
-        return new Venue(version, listing, keys, placement, frozen, rulebook, next, owesFence, terms, witness);
+        return new Venue(version, listing, keys, placement, frozen, rulebook, next, owesFence, terms, witness, stopgaps);
     }
 
     public Venue owingFence(boolean next) {
-        return new Venue(version, listing, keys, placement, frozen, rulebook, sites, next, terms, witness);
+        return new Venue(version, listing, keys, placement, frozen, rulebook, sites, next, terms, witness, stopgaps);
     }
 
     public Venue withWitness(PayoutWitness next) {
-        return new Venue(version, listing, keys, placement, frozen, rulebook, sites, owesFence, terms, next);
+        return new Venue(version, listing, keys, placement, frozen, rulebook, sites, owesFence, terms, next, stopgaps);
     }
 
     public Venue withTerms(AccountTerms next) {
-        return new Venue(version, listing, keys, placement, frozen, rulebook, sites, owesFence, next, witness);
+        return new Venue(version, listing, keys, placement, frozen, rulebook, sites, owesFence, next, witness, stopgaps);
+    }
+
+    public Venue withStopgaps(Stopgaps next) {
+        return new Venue(version, listing, keys, placement, frozen, rulebook, sites, owesFence, terms, witness, next);
+    }
+
+    /** Whether it is a later version, or the same under more {@link Stopgaps}. */
+    public boolean isLaterThan(Venue other) {
+        return version > other.version || (version == other.version && stopgaps.latest() > other.stopgaps.latest());
     }
 
     public @Nullable Key key(String id) {
@@ -135,6 +148,7 @@ public record Venue(
         if (!witness.equals(PayoutWitness.NONE)) {
             extra = extra.with(Extra.WITNESS, witness.write(new Encoder()).toArray());
         }
+        extra = extra.with(Extra.HAS_STOPGAPS, stopgaps.equals(Stopgaps.NONE) ? 0 : 1);
         if (!extra.isEmpty() || version == HAS_FIELDS) {
             extra.write(out.varint(HAS_FIELDS));
         }
@@ -145,6 +159,9 @@ public record Venue(
         out.list(frozen, (account, to) -> to.varint(account));
         if (!terms.equals(AccountTerms.EMPTY)) {
             terms.write(out);
+        }
+        if (!stopgaps.equals(Stopgaps.NONE)) {
+            stopgaps.write(out);
         }
     }
 
@@ -174,7 +191,8 @@ public record Venue(
                 readSites(extra),
                 extra.number(Extra.OWES_FENCE) != 0,
                 extra.number(Extra.HAS_TERMS) == 0 ? AccountTerms.EMPTY : AccountTerms.read(in),
-                witness.length == 0 ? PayoutWitness.NONE : PayoutWitness.read(Decoder.of(witness)));
+                witness.length == 0 ? PayoutWitness.NONE : PayoutWitness.read(Decoder.of(witness)),
+ extra.number(Extra.HAS_STOPGAPS) == 0 ? Stopgaps.NONE : Stopgaps.read(in));
     }
 
     private static Sites readSites(Fields extra) {

@@ -1,5 +1,6 @@
 package kestrel.state;
 
+import kestrel.protocol.operate.Stopgap;
 import java.util.List;
 import java.util.Optional;
 import kestrel.protocol.Encoder;
@@ -77,6 +78,14 @@ public interface LeaderContext {
      * @param owner the account's partition
      */
     default void guard(int owner, int timer, long account, long timeoutMillis) {}
+
+    /** Whether the order log has noted that partition 0 is away. */
+    default boolean isFirstPartitionAway() {
+        return false;
+    }
+
+    /** Has the order log number it, and give it to every partition's {@link Leadership#onStopgap}. */
+    default void propose(Stopgap stopgap) {}
 
     /** The place in each shard's log up to which the leader has been given results. */
     ReportCursor resultsCursor();

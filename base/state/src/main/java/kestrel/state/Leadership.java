@@ -1,5 +1,6 @@
 package kestrel.state;
 
+import kestrel.protocol.operate.Stopgap;
 import kestrel.protocol.Decoder;
 import kestrel.protocol.Venue;
 import kestrel.protocol.payout.WitnessRequest;
@@ -39,6 +40,9 @@ public interface Leadership {
 
     /** The same under the rules of 0.7, for all timers of up to this timeout. */
     default void onAbsence(long millis) {}
+
+    /** Each comes in the order of its number, and may come again. */
+    default void onStopgap(Stopgap stopgap) {}
 
     /** See {@link LeaderContext#askWitness}. */
     default void onWitness(WitnessRequest.Report report) {}

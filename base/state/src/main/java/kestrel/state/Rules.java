@@ -233,6 +233,11 @@ public final class Rules {
         return reach(Rulebook.V0_8);
     }
 
+    /** A partition takes a halt, a freeze or a revocation while partition 0 is away. */
+    public boolean takeStopgaps() {
+        return reach(Rulebook.V0_8);
+    }
+
     private boolean reach(Rulebook rulebook) {
         return begun.get(0) >= rulebook.ordinal();
     }

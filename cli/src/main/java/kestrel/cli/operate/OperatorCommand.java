@@ -2,6 +2,7 @@ package kestrel.cli.operate;
 
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.Objects;
 import kestrel.cli.options.Clients;
 import kestrel.cli.options.DirOption;
@@ -87,6 +88,7 @@ abstract class OperatorCommand implements Runnable {
 
     /** The action is saved first, so that a rerun knows of whatever {@code prepare} has left. */
     final void operate(BlockingClient client, Operation operation, Runnable prepare) {
+        refuseIfHeldUp(client, operation);
         PendingAction action = new PendingAction(operation);
         saved = action.save(pendingFile);
         try {
@@ -134,13 +136,7 @@ abstract class OperatorCommand implements Runnable {
 
     /** The action is sent, in case the earlier run never reached funds. With no answer, it may still be on its way. */
     private boolean waitsForStandby(BlockingClient client, PendingAction earlier) {
-        ClusterFolder folder = dir.open();
-        return client.venue().sites().isBound()
-                && !Clients.isAnsweredWithin(
-                        folder,
-                        keyFile.or(folder::operator),
-                        STANDBY_PATIENCE,
-                        brief -> brief.operate(earlier.id(), earlier.operation()));
+        return client.venue().sites().isBound() && !isAnsweredWithin(STANDBY_PATIENCE, earlier);
     }
 
     /** No decision comes while the standby is away, and an operator must still be able to go back to an earlier setting. */
@@ -154,9 +150,51 @@ abstract class OperatorCommand implements Runnable {
         }
     }
 
+    /** It would take effect whenever that partition returned, long after its operator had stopped watching. */
+    private void refuseIfHeldUp(BlockingClient client, Operation operation) {
+        List<Integer> away = operation.onlyStops() ? List.of() : awayFor(client, operation, AbsenceCheck.awayNow(client));
+        away = AbsenceCheck.stayingAway(client, away);
+        if (!away.isEmpty()) {
+            throw new CommandException(AbsenceCheck.describe(away) + ", and this cannot be done without; nothing has changed. See kestrel status");
+        }
+    }
+
+    /** Those of the absent partitions without which the action is not done. */
+    private static List<Integer> awayFor(BlockingClient client, Operation operation, List<Integer> away) {
+        if (away.isEmpty()) {
+            return away;
+        }
+        Venue venue = client.venue();
+        return away.stream()
+                .filter(partition -> operation.needs(partition, venue) || (partition == 0 && !operation.onlyStops()))
+                .toList();
+    }
+
+    /** A stop is always sent, and the operator is told at once whom it has not reached. */
+    private Venue stop(BlockingClient client, PendingAction action) {
+        List<Integer> away = AbsenceCheck.awayNow(client);
+        List<Integer> needed = awayFor(client, action.operation(), away);
+        if (!needed.isEmpty() && !isAnsweredWithin(AbsenceCheck.PATIENCE, action)) {
+            throw new CommandException(AbsenceCheck.describe(needed)
+                    + ", so the account's resting orders can still trade. If another partition runs, the freeze takes effect"
+                    + " before that one takes a request. Run the same command again then, to be sure: it acts only once");
+        }
+        Venue after = client.operate(action.id(), action.operation());
+        if (!away.isEmpty() && needed.isEmpty()) {
+            System.err.println(AbsenceCheck.describe(away) + ". The rest obey this now, and all will before they take a request");
+        }
+        return after;
+    }
+
+    private boolean isAnsweredWithin(Duration patience, PendingAction action) {
+        ClusterFolder folder = dir.open();
+        return Clients.isAnsweredWithin(
+                folder, keyFile.or(folder::operator), patience, brief -> brief.operate(action.id(), action.operation()));
+    }
+
     private Venue decide(BlockingClient client, PendingAction action) {
         try {
-            return client.operate(action.id(), action.operation());
+            return action.operation().onlyStops() ? stop(client, action) : client.operate(action.id(), action.operation());
         } catch (ClientException e) {
             if (e.wasDeclined() || e.reason() == Reason.FORBIDDEN) {
                 PendingAction.forget(pendingFile);

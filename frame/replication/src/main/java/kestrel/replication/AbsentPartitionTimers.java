@@ -1,5 +1,6 @@
 package kestrel.replication;
 
+import kestrel.state.Invariant;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
@@ -26,19 +27,6 @@ final class AbsentPartitionTimers {
     /** In place of the time at which a partition fell silent, once a batch of its has been ordered again. */
     private static final long NOT_SILENT = Long.MAX_VALUE;
 
-    /** Ordinals are stored. Each is followed by what the method of the same name writes. */
-    private enum Kind {
-        CLEAR,
-        GUARD,
-        AWAY,
-        BACK,
-        // These came with the rules of 0.8.
-        SILENT,
-        FIRED,
-        HEARD,
-        FORK
-    }
-
     private record Guard(long account, long timeoutMillis) {}
 
     /** By partition, and then by timer. */
@@ -64,42 +52,42 @@ final class AbsentPartitionTimers {
 
     /** From a new leader, which then names all its timers. */
     static void clear(int partition, Encoder out) {
-        out.code(Kind.CLEAR).varint(partition);
+        OrderRecord.CLEAR.start(partition, out);
     }
 
     /** See {@link kestrel.state.LeaderContext#guard}. */
     static void guard(int partition, int timer, long account, long timeoutMillis, Encoder out) {
-        out.code(Kind.GUARD).varint(partition).varint(timer).varint(account).varint(timeoutMillis);
+        OrderRecord.GUARD.start(partition, out).varint(timer).varint(account).varint(timeoutMillis);
     }
 
     /** From the order log's leader. */
     static void away(int partition, long millis, Encoder out) {
-        out.code(Kind.AWAY).varint(partition).varint(millis);
+        OrderRecord.AWAY.start(partition, out).varint(millis);
     }
 
     /** From a partition that has heard of an absence of this length. */
     static void back(int partition, long millis, Encoder out) {
-        out.code(Kind.BACK).varint(partition).varint(millis);
+        OrderRecord.BACK.start(partition, out).varint(millis);
     }
 
     /** From the order log's leader, which names each timer that it fires in this absence. */
     static void silent(int partition, long sinceMicros, Encoder out) {
-        out.code(Kind.SILENT).varint(partition).i64(sinceMicros);
+        OrderRecord.SILENT.start(partition, out).i64(sinceMicros);
     }
 
     /** From the order log's leader. The timer guards nothing until its partition names it again. */
     static void fired(int partition, FiredTimer timer, Encoder out) {
-        timer.write(out.code(Kind.FIRED).varint(partition));
+        timer.write(OrderRecord.FIRED.start(partition, out));
     }
 
     /** From a partition that has fenced the timer's sessions. */
     static void heard(int partition, FiredTimer timer, Encoder out) {
-        timer.write(out.code(Kind.HEARD).varint(partition));
+        timer.write(OrderRecord.HEARD.start(partition, out));
     }
 
     /** From the order log's leader, for a partition that has divided before it heard of all firings. Both halves must hear. */
     static void fork(int partition, int forked, Encoder out) {
-        out.code(Kind.FORK).varint(partition).varint(forked);
+        OrderRecord.FORK.start(partition, out).varint(forked);
     }
 
     /** Zero for one that is present. */
@@ -130,7 +118,8 @@ final class AbsentPartitionTimers {
                                 ? null
                                 : firedOf(partition).stream()
                                         .limit(FIRED_PER_RECEIPT)
-                                        .toList()));
+                                        .toList(),
+                        List.of()));
     }
 
     /** Whether a timer has been fired that the partition has yet to hear of. */
@@ -181,11 +170,8 @@ final class AbsentPartitionTimers {
         }
     }
 
-    /** @param speaksFor the partitions whose timers the records' author knows best */
-    void apply(Decoder in, IntPredicate speaksFor) {
-        while (in.hasRemaining()) {
-            Kind kind = in.code(Kind.values());
-            int partition = in.count();
+    /** @param speaksFor the partitions whose timers the record's author knows best */
+    void apply(OrderRecord kind, int partition, Decoder in, IntPredicate speaksFor) {
             nextDue.remove(partition);
             unanswered.remove(partition);
             switch (kind) {
@@ -221,8 +207,8 @@ final class AbsentPartitionTimers {
                     unanswered.remove(forked);
                     firedOf(partition).forEach(timer -> remember(forked, timer));
                 }
+                case STOPGAP, STOPGAP_HEARD -> throw Invariant.broken(kind + " is about no timer");
             }
-        }
     }
 
     /** As records that {@link #apply} takes. A timer that has been named again since it was fired comes after its firing. */

@@ -1,5 +1,6 @@
 package kestrel.replication;
 
+import org.jspecify.annotations.Nullable;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -24,7 +25,7 @@ final class Announcer {
     private boolean leads;
     private boolean shortOfDisk;
     private boolean stalled;
-    private long venueVersion = -1;
+    private @Nullable Venue announced;
     /** Written once, since a large cluster has a long venue and many watchers. */
     private final Encoder venueMessage = new Encoder();
 
@@ -87,15 +88,15 @@ final class Announcer {
 
     void announceVenue() {
         Venue venue = leaders.venue();
-        if (venue != null && venue.version() != venueVersion) {
-            venueVersion = venue.version();
+        if (venue != null && (announced == null || venue.isLaterThan(announced))) {
+            announced = venue;
             venue.write(venueMessage.clear().i64(leaders.venueStamp()));
             watchers.forEach(this::sendVenue);
         }
     }
 
     private void sendVenue(Link to) {
-        if (venueVersion >= 0) {
+        if (announced != null) {
             to.begin(MessageType.VENUE).raw(venueMessage);
             to.send();
         }

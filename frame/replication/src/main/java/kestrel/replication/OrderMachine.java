@@ -1,5 +1,6 @@
 package kestrel.replication;
 
+import java.util.function.IntPredicate;
 import java.util.ArrayList;
 import java.util.List;
 import kestrel.log.Folder;
@@ -8,6 +9,7 @@ import kestrel.protocol.Decoder;
 import kestrel.protocol.Encoder;
 import kestrel.protocol.Stamp;
 import kestrel.protocol.Venue;
+import kestrel.protocol.operate.Stopgap;
 import kestrel.replication.consensus.Membership;
 import kestrel.state.FeedbackReducer;
 import kestrel.state.Invariant;
@@ -20,13 +22,14 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The state machine of the order log, which merges the batches of several funds partitions (its <em>sources</em>) into
- * one sequence for the shards. Its state is small: the stamp of the last batch ordered from each partition, and the
- * {@link AbsentPartitionTimers}. The read positions in the partitions' logs are in {@link FeedbackCursors}.
+ * one sequence for the shards. Its state is small: the stamp of the last batch ordered from each partition, the
+ * {@link AbsentPartitionTimers} and the {@link OrderedStopgaps}. The read positions in the partitions' logs are in {@link FeedbackCursors}.
  */
 public final class OrderMachine implements ReplicatedMachine {
     static final long FIRST_STAMP = Stamp.next(0, 0, 0);
 
     final AbsentPartitionTimers absences;
+    final OrderedStopgaps stopgaps;
     private final Memory memory;
     private final List<Long> lastStamps = new ArrayList<>();
     /** Of the last restore's first entry. */
@@ -38,6 +41,7 @@ public final class OrderMachine implements ReplicatedMachine {
     public OrderMachine(Memory memory) {
         this.memory = memory;
         absences = new AbsentPartitionTimers(memory);
+        stopgaps = new OrderedStopgaps(memory);
     }
 
     /** Writes the first entry of an order log, which is the same in every venue. */
@@ -83,6 +87,11 @@ public final class OrderMachine implements ReplicatedMachine {
         return new OrderReceipt(stamp, lastStamps(), awayMillis);
     }
 
+    /** What the partition has yet to hear of. */
+    Absence unanswered(int partition) {
+        return absences.unanswered(partition).with(stopgaps.unheardBy(partition));
+    }
+
     int sources() {
         return lastStamps.size();
     }
@@ -123,10 +132,22 @@ public final class OrderMachine implements ReplicatedMachine {
         }
         if (body.hasRemaining()) {
             // A partition that has just forked is guarded by the one that it came from.
-            absences.apply(
-                    body,
+            applyRecords(
+                    body, stamp,
                     partition -> partition == Stamp.partition(stamp)
                             || (partition < lastStamps.size() && lastStamps.get(partition) == 0));
+        }
+    }
+
+    private void applyRecords(Decoder in, long stamp, IntPredicate speaksFor) {
+        while (in.hasRemaining()) {
+            OrderRecord kind = in.code(OrderRecord.values());
+            int partition = in.count();
+            switch (kind) {
+                case STOPGAP -> stopgaps.onProposed(Stopgap.read(in), stamp, absences.awayMillis(0) > 0);
+                case STOPGAP_HEARD -> stopgaps.onHeard(partition, in, sources());
+                default -> absences.apply(kind, partition, in, speaksFor);
+            }
         }
     }
 
@@ -150,6 +171,7 @@ public final class OrderMachine implements ReplicatedMachine {
         out.list(lastStamps, (stamp, to) -> to.i64(stamp));
         Encoder records = new Encoder();
         absences.save(records);
+        stopgaps.save(records);
         out.blob(records);
         out.i64(historyStamp);
     }
@@ -157,7 +179,7 @@ public final class OrderMachine implements ReplicatedMachine {
     @Override
     public void load(Decoder in) {
         lastStamps.addAll(in.list(Decoder::i64));
-        absences.apply(in.blob(new Decoder()), _ -> true);
+        applyRecords(in.blob(new Decoder()), 0, _ -> true);
         historyStamp = in.i64();
     }
 }

@@ -8,10 +8,8 @@ import org.jspecify.annotations.Nullable;
  * state machine has yet to be told. A venue of one partition has no order log, and there everything counts as ordered.
  */
 final class OrderProgress {
-    /** Cancels wait too, and the order log may be away. */
-    private static final long NEWS_PATIENCE_NANOS = 250_000_000;
-
-    private static final long NOT_AWAITED = Long.MIN_VALUE;
+    /** It usually takes a round trip, and cancels wait too. */
+    private static final long CATCH_UP_NANOS = 2_000_000_000;
 
     private final OrderWatch watch;
     /** Null while the lanes read the partition's log themselves. */
@@ -23,8 +21,10 @@ final class OrderProgress {
     /** Whether a client may be waiting for the next. */
     private boolean isAwaited;
 
+    private boolean isCatchingUp;
     private long awaitedStamp;
-    private long awaitedUntilNanos = NOT_AWAITED;
+    private long giveUpAtNanos;
+    private long requestsDueAtNanos = Long.MIN_VALUE;
 
     OrderProgress(OrderWatch watch, @Nullable Cursor handover) {
         this.watch = watch;
@@ -53,20 +53,34 @@ final class OrderProgress {
     }
 
     /**
-     * For a leader that has timers, and follows a silence so long that the order log may have fired them. Requests wait until it
-     * knows, so that it refuses the fenced sessions' orders. Safety does not rest on this: the order log has them end as stale.
+     * For a new leader. Requests wait until it has any version of the venue that it has missed. After a silence, they also wait until it
+     * knows of the timers that the order log has fired, and of any stopgap. That log would have their orders end as stale, but it stops
+     * no withdrawal.
+     *
+     * @param firstStamp zero, unless its log has been silent for so long that its partition may have counted as away
      */
-    void awaitNewsOfTimers(long firstStamp, long nowNanos) {
+    void catchUp(long firstStamp, long nowNanos) {
         awaitedStamp = firstStamp;
-        awaitedUntilNanos = nowNanos + NEWS_PATIENCE_NANOS;
+        isCatchingUp = handover != null;
+        giveUpAtNanos = nowNanos + CATCH_UP_NANOS;
+    }
+
+    boolean isCatchingUp() {
+        return isCatchingUp;
+    }
+
+    /** While it catches up. Without the order log no order or transfer is taken, so the wait is put off, and cancels go on. */
+    void observe(boolean hasLatestVenue, boolean lacksOrderLog, long nowNanos) {
+        boolean hasHeard = awaitedStamp == 0
+                || (watch.hasOrderedOwn(awaitedStamp) && !watch.absence().mayOmitStopgaps());
+        giveUpAtNanos = lacksOrderLog ? nowNanos + CATCH_UP_NANOS : giveUpAtNanos;
+        isCatchingUp = !(hasLatestVenue && hasHeard) && nowNanos < giveUpAtNanos;
+        requestsDueAtNanos = isCatchingUp && !lacksOrderLog ? giveUpAtNanos : Long.MIN_VALUE;
     }
 
     /** Requests wait until this time, which is usually past. */
     long requestsDueAtNanos() {
-        if (awaitedUntilNanos != NOT_AWAITED && watch.hasOrderedOwn(awaitedStamp)) {
-            awaitedUntilNanos = NOT_AWAITED;
-        }
-        return awaitedUntilNanos;
+        return requestsDueAtNanos;
     }
 
     /** Whether the machine should have a round for a receipt that it lacks. */

@@ -1,5 +1,7 @@
 package kestrel.replication;
 
+import kestrel.protocol.Request;
+import kestrel.protocol.operate.Stopgap;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -52,6 +54,11 @@ final class Orderer implements LogAuthor {
     /** And for all of them at most this long, or a slow partition would set the others' pace. */
     private static final long BACKLOG_NANOS = 1_000_000_000;
 
+    /** It gives the partitions that are present this long to tell it the time, before it judges a batch of one that was away. */
+    private static final long FIRST_TIME_NANOS = 300_000_000;
+
+    private static final long LATE_MICROS = 1000 * OverdueBatches.AWAY_MILLIS;
+
     /** A partition's leader that has asked for receipts. */
     record Asker(Link link, int partition, long term, Cursor handover) {}
 
@@ -94,6 +101,8 @@ final class Orderer implements LogAuthor {
     private long receiptsAt;
     private Wiring wiring;
     private long steppedAt;
+    private long notedMicros;
+    private long notedAtNanos;
     /** How long this leader has run. */
     private long awakeNanos;
 
@@ -114,6 +123,7 @@ final class Orderer implements LogAuthor {
         openNewSources();
         IntStream.range(0, sourceCount).forEach(source -> backlogs.put(source, BACKLOG_PATIENCE_NANOS));
         IntStream.range(0, sourceCount).filter(machine.absences::isSilent).forEach(inherited::set);
+        noteTime();
         mark();
     }
 
@@ -163,7 +173,7 @@ final class Orderer implements LogAuthor {
         sources.forEach(Upstream::requireOneHistory);
         askers.values().forEach(this::sendReceipt);
         silences.tick(machine.sources(), machine.absences::isGuarded, log.lastStamp(), awakeNanos);
-        if ((awakeNanos < BACKLOG_NANOS && !inherited.isEmpty())
+        if ((awakeNanos < BACKLOG_NANOS && IntStream.range(0, machine.sources()).anyMatch(source -> machine.absences.awayMillis(source) > 0))
                 || IntStream.range(0, machine.sources()).anyMatch(this::isAbsenceDue)) {
             // This log has no clock, and takes the time from any batch.
             IntStream.range(0, machine.sources()).forEach(source -> silences.probe(source, log.lastStamp()));
@@ -240,6 +250,7 @@ final class Orderer implements LogAuthor {
             Upstream stream = sources.get(source);
             if (stream.hasNext()
                     && (best < 0 || stream.stamp() < sources.get(best).stamp())
+                    && (awakeNanos >= FIRST_TIME_NANOS || machine.absences.awayMillis(source) == 0)
                     && hasItsVenue(source)) {
                 best = source;
             }
@@ -282,10 +293,12 @@ final class Orderer implements LogAuthor {
                 logAbsence(other, micros, source);
             }
         }
+        boolean isAway = machine.absences.awayMillis(source) > 0;
+        boolean isOverdue = isAway && presentMicros() - micros > LATE_MICROS;
         // The old venue may have matched a kept batch behind others that are lost, so here it would make other trades.
-        boolean late = machine.precedesHistory(sources.get(source).stamp())
-                || (machine.absences.awayMillis(source) > 0
-                        && Stamp.micros(log.lastStamp()) - micros > 1000 * OverdueBatches.AWAY_MILLIS);
+        boolean late = isOverdue || machine.precedesHistory(sources.get(source).stamp());
+        // One that is present hears within a round trip, and the operator's command waits for that.
+        List<Stopgap> missed = isAway ? machine.stopgaps.unheardBy(source) : List.of();
         int lanes = wiring.venue().listing().lanes();
         BatchReader next = peek(source);
         boolean hasWork = false;
@@ -294,8 +307,8 @@ final class Orderer implements LogAuthor {
             if (BatchCopies.isPassedOn(slice)) {
                 if (late && lane < wiring.shards()) {
                     new SliceWriter(entry.slice(lane)).late();
-                } else if (lane < wiring.shards() && machine.absences.hasFired(source)) {
-                    markFiredAccounts(source, slice, entry.slice(lane));
+                } else if (lane < wiring.shards() && (machine.absences.hasFired(source) || !missed.isEmpty())) {
+                    markStoppedAccounts(source, missed, slice, entry.slice(lane));
                 }
                 entry.slice(lane).raw(slice.array(), slice.offset(), slice.remaining());
                 hasWork = true;
@@ -309,17 +322,34 @@ final class Orderer implements LogAuthor {
         silences.onBatch(source, hasWork, machine.sources(), awakeNanos);
         relieved.clear(source);
         take(source, next);
-        append(micros, source);
+        // The entry's time shows that it was late, and stays behind the estimate.
+        append(isOverdue ? micros + LATE_MICROS + 1 : micros, source);
+        if (!isAway) {
+            noteTime();
+        }
     }
 
-    /** The partition accepted these requests before it heard that their accounts' timers had fired, however fresh its batch is. */
-    private void markFiredAccounts(int source, Decoder slice, Encoder out) {
+    /** This log's stamps stand still in a quiet venue, so the time since the last batch of a partition that is present counts too. */
+    private long presentMicros() {
+        return Math.max(Stamp.micros(log.lastStamp()), notedMicros + (steppedAt - notedAtNanos) / 1000);
+    }
+
+    private void noteTime() {
+        notedMicros = Stamp.micros(log.lastStamp());
+        notedAtNanos = steppedAt;
+    }
+
+    /** The partition accepted these requests before it heard that their accounts' timers had fired, or of a stopgap, however fresh its batch is. */
+    private void markStoppedAccounts(int source, List<Stopgap> missed, Decoder slice, Encoder out) {
         SortedSet<Long> accounts = new TreeSet<>();
         SliceReader records =
                 new SliceReader().wrap(new Decoder().wrap(slice.array(), slice.offset(), slice.remaining()));
         while (records.hasNext()) {
-            if (records.next() == LaneRecord.REQUEST && machine.absences.hasFired(source, records.request.account)) {
-                accounts.add(records.request.account);
+            Request request = records.request;
+            if (records.next() == LaneRecord.REQUEST
+                    && (machine.absences.hasFired(source, request.account)
+                            || missed.stream().anyMatch(stopgap -> stopgap.mayStop(request, wiring.venue())))) {
+                accounts.add(request.account);
             }
         }
         if (!accounts.isEmpty()) {
@@ -425,7 +455,7 @@ final class Orderer implements LogAuthor {
     private void mark() {
         List<Absence> absences = new ArrayList<>(machine.sources());
         for (int source = 0; source < machine.sources(); source++) {
-            absences.add(machine.absences.unanswered(source));
+            absences.add(machine.unanswered(source));
         }
         uncommitted.add(new Mark(log.log.end(), machine.receipt(log.lastStamp()), state.feedback.toList(), absences));
     }

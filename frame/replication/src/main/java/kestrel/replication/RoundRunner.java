@@ -1,5 +1,6 @@
 package kestrel.replication;
 
+import kestrel.protocol.operate.Stopgap;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -52,8 +53,6 @@ final class RoundRunner implements LeaderContext {
     private @Nullable WitnessRequest witnessErrand;
     /** The latest answer to an absence, by this leader or an earlier one, has been ordered once a batch with this stamp has. */
     private long backStamp;
-
-    private boolean hasNamedTimers;
 
     private boolean sealRequested = true;
 
@@ -134,11 +133,6 @@ final class RoundRunner implements LeaderContext {
         int awaitedBytes = batch.sliceBytes() + replies.size();
         round.openIsAwaited = awaitedBytes > 0 || sealRequested;
         round.openBytes = awaitedBytes + batch.body.size();
-    }
-
-    /** Whether it has told an order log of any timer. Ask only while no round runs. */
-    boolean hasNamedTimers() {
-        return hasNamedTimers;
     }
 
     /** {@code now} only says how things stand. */
@@ -224,9 +218,18 @@ final class RoundRunner implements LeaderContext {
     @Override
     public void guard(int owner, int timer, long account, long timeoutMillis) {
         if (round.receipt != null) {
-            hasNamedTimers = true;
             AbsentPartitionTimers.guard(owner, timer, account, timeoutMillis, forOrderLog());
         }
+    }
+
+    @Override
+    public boolean isFirstPartitionAway() {
+        return round.receipt != null && round.receipt.awayMillisOf(0) > 0;
+    }
+
+    @Override
+    public void propose(Stopgap stopgap) {
+        OrderedStopgaps.propose(partition, stopgap, forOrderLog());
     }
 
     @Override
@@ -308,7 +311,13 @@ final class RoundRunner implements LeaderContext {
                 AbsentPartitionTimers.heard(partition, timer, forOrderLog());
             }
         }
-        AbsentPartitionTimers.back(partition, absence.millis(), forOrderLog());
+        for (Stopgap stopgap : absence.stopgaps()) {
+            leadership.onStopgap(stopgap);
+            OrderedStopgaps.heard(partition, stopgap.number(), forOrderLog());
+        }
+        if (!absence.mayOmitStopgaps()) {
+            AbsentPartitionTimers.back(partition, absence.millis(), forOrderLog());
+        }
         backStamp = round.stampFloor + 1;
     }
 

@@ -55,7 +55,7 @@ final class VenuePublisher {
         }
         if (hasCommitted(venue, commit) && state.position() >= foundCommit) {
             Venue known = leaders.venue();
-            if (known == null || known.version() < version) {
+            if (known == null || venue.isLaterThan(known)) {
                 leaders.offer(stamp, site.view(venue));
             }
         }

@@ -1,5 +1,7 @@
 package kestrel.funds;
 
+import kestrel.protocol.operate.Stopgaps;
+import kestrel.protocol.operate.Stopgap;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.BooleanSupplier;
@@ -300,6 +302,12 @@ final class FundsLeader implements Leadership {
     }
 
     @Override
+    public void onStopgap(Stopgap stopgap) {
+        sessions.flush();
+        operators.onStopgap(stopgap);
+    }
+
+    @Override
     public void onWitness(WitnessRequest.Report report) {
         sessions.flush();
         payouts.onReport(report);
@@ -312,13 +320,14 @@ final class FundsLeader implements Leadership {
     }
 
     @Override
-    public void configure(Venue venue) {
+    public void configure(Venue next) {
         sessions.flush();
         Venue current = state.venue();
+        Venue venue = current == null ? next : Stopgaps.carryOver(current, next);
         if (current == null) {
             recorder.beginRules(venue);
         } else {
-            if (venue.version() <= current.version()) {
+            if (!venue.isLaterThan(current)) {
                 return;
             }
             checkExtends(current.listing(), venue.listing());

@@ -25,6 +25,8 @@ import kestrel.protocol.operate.SetPairState;
 import kestrel.protocol.operate.SetProtection;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Account 2, in partition 0, bids for two lots. Partition 1, with Bob's account, goes away. */
 class AbsentPartitionTest extends FixScene {
@@ -145,6 +147,24 @@ class AbsentPartitionTest extends FixScene {
         await(cluster::isLive);
         run(3000);
         bobSells(2, 10);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void soDoesOneOfTheLastThatWereAcknowledgedThoughNobodyHasTradedSince(boolean orderLogRestarts) {
+        otherPartition()
+                .forEach(member -> orderLog().forEach(other -> world.network().cut(member.host, other.host)));
+        fromDesk(new Request().limit(4, 44, 0, Side.BUY, TimeInForce.GTC, 9, 1));
+        run(700);
+        bob.send(buy("old", BOB, 1, 10).replace("|54=1", "|54=2"));
+        run(5000);
+        if (orderLogRestarts) {
+            orderLog().forEach(member -> member.stop(false, Duration.ofMillis(100)));
+        }
+        world.network().healAll();
+
+        bob.expect("150=0");
+        bob.expect("150=4|11=old|58=stale*");
     }
 
     @Test

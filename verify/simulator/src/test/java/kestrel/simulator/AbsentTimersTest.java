@@ -74,7 +74,10 @@ class AbsentTimersTest extends FixScene {
         run(1000);
 
         assertThat(reports).noneMatch(report -> report.account == 3 && report.event == Event.FILL);
-        assertThat(lastOf(5, 2).outcome).isEqualTo(Outcome.FILLED);
+        // A member that has just started refuses every order until the shards have dialled it.
+        assertThat(lastOf(5, 2))
+                .matches(last -> last.outcome == Outcome.FILLED
+                        || (absence == Absence.KILLED && last.reason == Reason.SHARD_RECOVERING));
         offer(bid(3, 3, 20));
         await(() -> lastOf(3, 3).outcome == Outcome.FILLED);
     }

@@ -61,6 +61,29 @@ class AbsentPartitionCommandsTest {
         }
     }
 
+    @Test
+    void tradingIsStoppedWithoutPartitionZeroAndNothingElseIsChanged(@TempDir Path files) {
+        try (TestCluster cluster = new TestCluster(files.resolve("venue"), "--partitions=2")) {
+            cluster.upAndFund();
+            cluster.handle.processes().kill(List.of("funds-0", "funds-1"));
+
+            cluster.succeed("venue halt");
+            cluster.succeed("account freeze", "1");
+            cluster.succeed("key revoke", "trader");
+            assertThat(cluster.succeed("key list")).containsPattern("trader,.*revoked");
+            assertThat(cluster.run("venue open").err()).contains("funds partition 0 is away", "nothing has changed");
+            assertThat(cluster.run("account freeze", "2").err()).contains("funds partition 0 is away");
+
+            cluster.succeed("up");
+            cluster.succeed("account freeze", "2");
+            assertThat(cluster.succeed("operations"))
+                    .containsSubsequence("halt the venue", "freeze account 1", "revoke key trader", "freeze account 2")
+                    .containsOnlyOnce("freeze account 2")
+                    .doesNotContain("open the venue");
+            cluster.succeed("audit");
+        }
+    }
+
     private static List<String> rowsOf(long account, List<String> rows) {
         return rows.stream().filter(row -> row.startsWith(account + ",")).toList();
     }

@@ -91,7 +91,15 @@ public interface Operation {
                         + ", which is not active yet; run upgrade finalize first");
     }
 
-    /** Whether it is done only once this partition has it. The shards see to what no partition needs to. */
+    /**
+     * Whether it does nothing but stop trading or a key. It is then safe to obey before it has been decided, as
+     * a {@link Stopgap}.
+     */
+    default boolean onlyStops() {
+        return false;
+    }
+
+    /** Whether it is done only once this partition has it. One that is passed over takes it before any request when it is back. */
     default boolean needs(int partition, Venue after) {
         return true;
     }

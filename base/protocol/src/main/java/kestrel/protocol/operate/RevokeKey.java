@@ -36,6 +36,16 @@ public record RevokeKey(String keyId) implements Operation {
         return "revoke key " + keyId;
     }
 
+    @Override
+    public boolean onlyStops() {
+        return true;
+    }
+
+    @Override
+    public boolean needs(int partition, Venue after) {
+        return false;
+    }
+
     /** No key revokes itself, so the venue always has an operator. */
     @Override
     public boolean isAllowed(Key key) {

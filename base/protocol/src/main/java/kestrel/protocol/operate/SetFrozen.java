@@ -43,6 +43,11 @@ public record SetFrozen(long account, boolean frozen) implements Operation {
     }
 
     @Override
+    public boolean onlyStops() {
+        return frozen;
+    }
+
+    @Override
     public boolean needs(int partition, Venue after) {
         return partition == after.listing().partitionOf(account)
                 || partition == after.ownership().partitionOf(account);

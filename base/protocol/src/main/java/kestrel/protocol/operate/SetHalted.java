@@ -36,6 +36,16 @@ public record SetHalted(boolean halted) implements Operation {
         return halted ? "halt the venue" : "open the venue";
     }
 
+    @Override
+    public boolean onlyStops() {
+        return halted;
+    }
+
+    @Override
+    public boolean needs(int partition, Venue after) {
+        return !halted;
+    }
+
     /** A pair that is listed while the venue is halted waits for it to open. */
     static Listing joinHalt(Listing listing, int pair) {
         return listing.isHalted() ? suspend(listing, listing.pairs().get(pair)) : listing;

@@ -48,6 +48,11 @@ public record SetPairState(int pair, PairState state) implements Operation {
     }
 
     @Override
+    public boolean onlyStops() {
+        return state == PairState.HALTED || state == PairState.CANCEL_ONLY;
+    }
+
+    @Override
     public boolean needs(int partition, Venue after) {
         return false;
     }

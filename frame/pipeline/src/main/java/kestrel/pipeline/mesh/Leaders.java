@@ -1,5 +1,6 @@
 package kestrel.pipeline.mesh;
 
+import kestrel.protocol.operate.Stopgaps;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -155,12 +156,19 @@ public final class Leaders {
                 mesh.speak(VersionRange.from(committed.rulebook()));
                 activeListener.accept(committed.rulebook());
             }
-            venue = committed;
+            venue = venue == null ? committed : Stopgaps.carryOver(venue, committed);
             venueStamp = stamp;
             venueListener.run();
         } else if (!ended && venue != null && committed.version() == venue.version()) {
             // The earliest is the likeliest to have been ordered, whichever partition fails.
             venueStamp = Math.min(venueStamp, stamp);
+        }
+        if (venue != null && committed.listing().history() == venue.listing().history() && committed.stopgaps().latest() > venue.stopgaps().latest()) {
+            Venue known = venue;
+            venue = Stopgaps.carryOver(committed, known);
+            if (venue.isLaterThan(known)) {
+                venueListener.run();
+            }
         }
     }
 

@@ -1,5 +1,7 @@
 package kestrel.funds.operations;
 
+import kestrel.protocol.operate.Stopgaps;
+import kestrel.protocol.operate.Stopgap;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -64,6 +66,10 @@ public final class OperatorActions {
     /** Every account that is frozen has been so since this version of the venue. */
     private long frozenSince;
 
+    private final StopgapProposals proposals;
+    /** The version in which this leader of partition 0 last decided a stopgap. */
+    private long stoppedIn;
+
     public OperatorActions(
             FundsState state,
             LeaderContext context,
@@ -76,6 +82,7 @@ public final class OperatorActions {
             Consumer<Venue> configure) {
         this.witness = witness;
         pace = new FirmPace(clock);
+        proposals = new StopgapProposals(context);
         freezeOrder = new FreezeOrder(clock, this::decline);
         this.prompts = prompts;
         this.reversals = reversals;
@@ -115,6 +122,9 @@ public final class OperatorActions {
         if (version == Decisions.UNDECIDED) {
             try {
                 version = switch (call.operation()) {
+                    case Operation _ when state.partition != 0 -> propose(key, call, venue);
+                    // It may have waited out the absence in a socket, and would undo a later stop. A client that still wants it repeats it.
+                    case Operation late when !late.onlyStops() && sender.venueVersion < stoppedIn -> Decisions.UNDECIDED;
                     case ReverseTrade reversal -> reversals.reverse(key.id(), call.operationId(), reversal);
                     case WithReference both -> carryOutSteps(key, both, venue);
                     case SetFrozen set when freezeOrder.mustWait(asked(sender, call, set)) -> Decisions.UNDECIDED;
@@ -148,10 +158,60 @@ public final class OperatorActions {
         return true;
     }
 
+    /** Partition 0 decides it, and the others obey it until they have that version. Each then answers its copies. */
+    public void onStopgap(Stopgap stopgap) {
+        Venue venue = Objects.requireNonNull(state.venue());
+        long keyTag = Envelope.keyTagOf(stopgap.keyId());
+        long decided = state.decisions.find(keyTag, stopgap.operationId());
+        if (state.partition != 0) {
+            proposals.onHeard(stopgap);
+            configure.accept(Stopgaps.apply(List.of(stopgap), venue));
+        } else if (stopgap.number() > venue.stopgaps().decidedUpTo()) {
+            // If it has been carried out before the absence, it may have been lifted since.
+            adopt(stopgap, decided != Decisions.UNDECIDED && decided != Reply.Decided.DECLINED, venue);
+        }
+        if (decided == Decisions.UNDECIDED) {
+            recorder.decide(keyTag, stopgap.operationId(), Objects.requireNonNull(state.venue()).version());
+        }
+        context.requestSeal();
+    }
+
+    private long propose(Key key, Call.Operate call, Venue venue) {
+        proposals.propose(key, call, venue);
+        return Decisions.UNDECIDED;
+    }
+
+    /** It has been confirmed, so it holds whatever has become of its key, and whatever that key's limits are. */
+    private void adopt(Stopgap stopgap, boolean isCarriedOut, Venue venue) {
+        Operation operation = stopgap.operation();
+        Venue noted = venue.withStopgaps(new Stopgaps(stopgap.number(), List.of()));
+        Optional<Venue> next = isCarriedOut ? Optional.empty() : resultOf(operation, noted);
+        Key key = venue.key(stopgap.keyId());
+        if (next.isPresent()) {
+            stoppedIn = enact(key == null || key.revoked() ? "" : key.id(), operation, next.get(), venue);
+        } else {
+            configure.accept(noted.nextVersion());
+        }
+        if (operation instanceof SetFrozen(long account, boolean _)) {
+            freezeOrder.onDecided(
+                    new FreezeOrder.Asked(Envelope.keyTagOf(stopgap.keyId()), stopgap.operationId(), account, true), true);
+        }
+    }
+
+    /** Empty if its pair or key has ended meanwhile, or if it would revoke the last operator, as when two revoke each other. */
+    private static Optional<Venue> resultOf(Operation stop, Venue venue) {
+        try {
+            return Optional.of(RetiredKeys.dropOldest(venue, stop.applyTo(venue)))
+                    .filter(next -> next.keys().stream().anyMatch(key -> key.isVenues() && !key.revoked()));
+        } catch (Declined _) {
+            return Optional.empty();
+        }
+    }
+
     private @Nullable Key keyThatMay(Envelope sender, Operation operation) {
         // The gateway may not have heard of a revocation yet.
         Key key = Objects.requireNonNull(state.venue()).key(sender.keyId());
-        boolean may = state.partition == 0
+        boolean may = (state.partition == 0 || (operation.onlyStops() && state.rules.takeStopgaps()))
                 && key != null
                 && !key.revoked()
                 && key.access().includes(Key.Access.RISK)
@@ -196,7 +256,7 @@ public final class OperatorActions {
                     caller,
                     new Reply.Configured(
                             call.callId(),
-                            venue.withKeys(keys).withFrozen(frozen).withTerms(terms)));
+                            venue.withKeys(keys).withFrozen(frozen).withTerms(terms).withStopgaps(Stopgaps.NONE)));
         }
     }
 
@@ -261,14 +321,16 @@ public final class OperatorActions {
             }
             next = next.withWitness(named);
         }
-        next = next.owingFence(next.owesFence() && isShut(next.listing()));
+        return enact(key.id(), operation, next.owingFence(next.owesFence() && isShut(next.listing())), venue);
+    }
 
-        next = next.nextVersion();
+    private long enact(String keyId, Operation operation, Venue result, Venue venue) {
+        Venue next = result.nextVersion();
         frozenSince = next.frozen().size() > venue.frozen().size() ? next.version() : frozenSince;
         prompts.onOperating(operation, next.listing());
         configure.accept(next);
         recorder.operate(new Operated(
-                key.id(), next.version(), operation.settledIn(venue.listing()).withoutSecrets()));
+                keyId, next.version(), operation.settledIn(venue.listing()).withoutSecrets()));
         prompts.onOperated(operation, venue.listing());
         return next.version();
     }

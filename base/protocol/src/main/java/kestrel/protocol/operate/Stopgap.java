@@ -1,0 +1,43 @@
+package kestrel.protocol.operate;
+
+import kestrel.protocol.Decoder;
+import kestrel.protocol.Encoder;
+import kestrel.protocol.Key;
+import kestrel.protocol.Request;
+import kestrel.protocol.Venue;
+
+/**
+ * A halt, freeze or revocation that was made while partition 0 was away. The order log gives it to every partition. The others obey
+ * it at once, and partition 0 decides it, as any action, when it is back. See journal/stopping-without-partition-0.md.
+ *
+ * @param number rises in the order of the order log, which gives it
+ * @param operation one that {@link Operation#onlyStops}
+ */
+public record Stopgap(long number, String keyId, long operationId, Operation operation) {
+    public static final long UNNUMBERED = 0;
+
+    public static Stopgap read(Decoder in) {
+        return new Stopgap(in.varint(), in.text(), in.i64(), Operation.read(in));
+    }
+
+    public void write(Encoder out) {
+        operation.write(out.varint(number).text(keyId).i64(operationId));
+    }
+
+    public Stopgap numbered(long given) {
+        return new Stopgap(given, keyId, operationId, operation);
+    }
+
+    /** Whether a partition that had heard of it might have turned the request away. A request does not name its key. */
+    public boolean mayStop(Request request, Venue venue) {
+        return switch (operation) {
+            case SetPairState set -> set.pair() == request.pair;
+            case SetFrozen set -> set.account() == request.account;
+            case RevokeKey(String revoked) -> {
+                Key key = venue.key(revoked);
+                yield key != null && key.covers(request.account, request.account);
+            }
+            default -> true;
+        };
+    }
+}

@@ -101,7 +101,7 @@ public final class SimCommand implements Runnable {
     boolean withEverything;
 
     /** It keeps the books thin, so it is no part of {@code --everything}. Use both after adding an order type (journal/expiry-at-the-fill.md). */
-    @Option(names = "--expiries", description = "Have most orders expire together, four times a second.")
+    @Option(names = "--expiries", description = "Have most orders expire together, twenty times a second.")
     boolean withExpiries;
 
     /**

@@ -18,7 +18,7 @@ import kestrel.protocol.SelfTrade;
 /** Adds options to one trader's requests, and mixes in mass cancels and repeats. */
 final class ControlMix {
     private static final int RECENT = 16;
-    private static final long SHARED_EXPIRY_MICROS = 250_000;
+    private static final long SHARED_EXPIRY_MICROS = 50_000;
 
     private final RandomGenerator random;
     private final RequestMix mix;
@@ -105,7 +105,7 @@ final class ControlMix {
         }
         if (sharesExpiries && request.action == Action.NEW && request.mayStayOpen() && random.nextInt(4) > 0) {
             options = options.withExpiry(
-                    (wallMicros / SHARED_EXPIRY_MICROS + random.nextInt(1, 3)) * SHARED_EXPIRY_MICROS);
+                    (wallMicros / SHARED_EXPIRY_MICROS + random.nextInt(1, 8)) * SHARED_EXPIRY_MICROS);
         }
         if (random.nextInt(3) > 0 || !mix.reserve(request.clientOrderId)) {
             return options;

@@ -46,6 +46,7 @@ final class RequestMix {
     private final boolean trails;
     private final boolean amounts;
     private final boolean limitsValue;
+    private final boolean sharesExpiries;
     private long lastId;
 
     RequestMix(RandomGenerator random, long firstAccount, int accounts, int pairs, Controls controls) {
@@ -57,6 +58,7 @@ final class RequestMix {
         icebergs = controls.has(Feature.ICEBERGS);
         amounts = controls.has(Feature.AMOUNTS);
         limitsValue = controls.has(Feature.TERMS);
+        sharesExpiries = controls.has(Feature.EXPIRIES);
         this.random = random;
         this.firstAccount = firstAccount;
         this.accounts = accounts;
@@ -116,6 +118,10 @@ final class RequestMix {
     private Request withPricesOfOco(Request replace) {
         if (random.nextBoolean()) {
             replace.withStopLimit(price());
+        }
+        if (sharesExpiries) {
+            // Out of the way on one side, so that about half of these move their order across the book.
+            return replace.withStop(MIDDLE_TICKS + (random.nextBoolean() ? 2 : -2) * SPREAD_TICKS);
         }
         return random.nextBoolean() ? replace.withStop(price()) : replace;
     }

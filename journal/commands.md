@@ -45,7 +45,7 @@ The worst gap is the large backup's. It was neither profiled nor closed.
 ## New columns come last
 
 `send --reports` always has all its columns, and a new one goes at the end. An option for them was tried and dropped: a header is written before the run shows whether a fee class or an auction will need one.
-`orders --stop-prices` is off, since `orders` has had the same six columns in every release, and scripts compare its output whole.
+`orders` has had the same six columns in every release, and scripts compare its output whole. So it has those of `--stop-prices` by default [only if an order fills them](bugs/orders-showed-a-stop-as-resting.md).
 
 ## The tests' time
 

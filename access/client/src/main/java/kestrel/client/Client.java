@@ -114,7 +114,7 @@ public final class Client extends ClientCalls implements Agent {
         syncs = new Syncs(gateway);
         valve = new ReportValve(gateway);
         reporter = new Reporter(
-                listener, accounts, options.promptAnswers, this::fateOfFirst, this::whileMidFrame, this::onPhase);
+                listener, accounts, options, this::fateOfFirst, this::whileMidFrame, this::onPhase);
         sweep = new GapSweep(attachments, this::sync, this::whileMidFrame, reporter);
 
         if (options.checkpoint == null) {

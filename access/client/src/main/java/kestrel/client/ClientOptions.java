@@ -32,6 +32,7 @@ public final class ClientOptions {
     boolean awaitsFirm;
     boolean shared;
     boolean promptAnswers;
+    boolean namesPairs;
     boolean pacesTimers;
     boolean refusesStuckReads;
     boolean refusesReadsBeyondRate;
@@ -194,6 +195,15 @@ public final class ClientOptions {
     /** For the venue's own APIs: a replace is accepted as soon as funds says so, without the side that its shard would add. */
     public ClientOptions promptAnswers() {
         promptAnswers = true;
+        return this;
+    }
+
+    /**
+     * For the venue's own APIs, whose users name a pair and not one of its listings. Where the API had yet to hear of a relisting, the
+     * request is refused as {@code not_ready}, and not rejected as {@code pair_relisted}.
+     */
+    public ClientOptions namesPairs() {
+        namesPairs = true;
         return this;
     }
 

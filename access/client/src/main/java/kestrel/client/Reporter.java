@@ -39,6 +39,7 @@ final class Reporter {
     private final ReportListener listener;
     private final Accounts accounts;
     private final boolean promptAnswers;
+    private final boolean namesPairs;
     private final Report report = new Report();
     private final AnswerRun answers = new AnswerRun();
     private final ReportReader events = new ReportReader();
@@ -72,7 +73,7 @@ final class Reporter {
     Reporter(
             ReportListener listener,
             Accounts accounts,
-            boolean promptAnswers,
+            ClientOptions options,
             Function<Request, CompletableFuture<Fate>> fates,
             Consumer<Runnable> later,
             Consumer<Notice.PhaseChanged> phases) {
@@ -81,7 +82,8 @@ final class Reporter {
         this.later = later;
         this.listener = listener;
         this.accounts = accounts;
-        this.promptAnswers = promptAnswers;
+        promptAnswers = options.promptAnswers;
+        namesPairs = options.namesPairs;
     }
 
     /** Returns whether any request now waits for events that may never come. */
@@ -103,7 +105,8 @@ final class Reporter {
             } else {
 
                 window.close(slot);
-                deny(slot.request, slot.tag, answers.reason);
+                boolean isOutdated = namesPairs && answers.reason == Reason.PAIR_RELISTED;
+                deny(slot.request, slot.tag, isOutdated ? Reason.NOT_READY : answers.reason);
             }
         }
         return forgotten;
@@ -372,7 +375,8 @@ final class Reporter {
     }
 
     private void tellRemoved(Window.@Nullable Slot massCancel) {
-        report.removal = events.request.removal.asTold();
+        Removal cause = events.request.removal;
+        report.removal = cause == Removal.SELF_TRADE ? null : cause.asTold();
         report.own = massCancel != null;
         report.tag = massCancel == null ? 0 : massCancel.tag;
         report.firstResult = massCancel != null && massCancel.removed++ == 0;

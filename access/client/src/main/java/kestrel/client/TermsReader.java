@@ -107,7 +107,8 @@ public final class TermsReader {
         }
         if (stated.has(Part.MAX_SPEND)) {
             long units = count(stated, Part.MAX_SPEND, pair == null ? null : markets.unitSize(pair.quote()));
-            request.with(OrderField.OCO_MAX_SPEND, request.isOco() ? units : 0).maxSpend = request.isOco() ? 0 : units;
+            boolean isField = request.isOco() || request.action == Action.REPLACE;
+            request.with(OrderField.OCO_MAX_SPEND, isField ? units : 0).maxSpend = isField ? 0 : units;
         }
         if (fault == null && pair != null) {
             fault = TermsCheck.faultInTerms(request, pair);

@@ -436,7 +436,7 @@ final class OrderEntry {
     private void replace(Fields message, Ticket ticket) {
         int row = store.orders.find(ticket.account, ticket.target);
         row = row == NONE ? store.orders.findOnItsWay(ticket.account, ticket.target) : row;
-        if (row != NONE && message.has(FIX44Tags.ExecInst) && store.orders.mayTake(row)) {
+        if (row != NONE && Terms.asksForPostOnly(message) && store.orders.mayTake(row)) {
             throw new InvalidField(FIX44Tags.ExecInst, InvalidField.Fault.VALUE);
         }
         if (row != NONE && message.has(FIX44Tags.Side) && store.orders.side(row) != Terms.side(ticket)) {
@@ -460,7 +460,7 @@ final class OrderEntry {
     void offerAsItIs(Ticket ticket, Request next) {
         // A ticket that waited for funds would be copied by each young collection, and a backlog would so lengthen
         // itself.
-        boolean isImplied = ticket.isImpliedBy(next) && !undecided.contains(ticket.seq);
+        boolean isImplied = ticket.badTerms == null && ticket.isImpliedBy(next) && !undecided.contains(ticket.seq);
         if (isImplied) {
             undecided.add(ticket.seq);
         } else {

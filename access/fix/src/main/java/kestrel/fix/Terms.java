@@ -64,37 +64,34 @@ final class Terms {
                 : market ? '3' : '1';
         boolean postOnly = asksForPostOnly(message);
         long expiresAt = expiryOf(message, time);
-        if (postOnly && (market || time == '3' || time == '4')) {
+        if (postOnly && market) {
             throw new InvalidField(FIX44Tags.ExecInst, Fault.VALUE);
         }
-
-        SelfTrade selfTrade = message.has(Kestrel.SELF_TRADE)
-                ? SelfTrade.values()[message.choice(Kestrel.SELF_TRADE, "123") - '1']
-                : SelfTrade.CANCEL_TAKER;
         // The venue has no day's end, so only an order that cannot rest is sure to be over by then.
         // A stop market order's time is how long it waits.
         boolean isIoc = time == '0' || (type == OrderType.STOP_MARKET && time != '4');
         TimeInForce tif = isIoc ? TimeInForce.IOC : timeInForce(time, postOnly);
         order.ofType(ticket.account, ticket.id, markets.pairOrCode(ticket.symbol), side(ticket), type, tif);
-        ticket.mark(order).withExpiry(expiresAt).withSelfTrade(selfTrade);
+        ticket.mark(order).withExpiry(expiresAt).withSelfTrade(selfTradeOf(message));
         readAmounts(message, ticket, markets, order);
     }
 
-    /** What a replace says of its order's side and expiry goes to funds, which compares it, and cannot change it. */
+    /** What a replace says of its order's side, expiry and time in force goes to the venue, which compares it, and cannot change it. */
     static void readReplace(Fields message, Ticket ticket, Markets markets, Request replace) {
         requireBaseCurrency(message, ticket, markets);
         OrderType type = typeOf(message, "234");
         requireOnlyIf(!type.isMarket(), message, FIX44Tags.Price);
         char time = message.has(FIX44Tags.TimeInForce)
-                ? message.choice(FIX44Tags.TimeInForce, "16")
+                ? message.choice(FIX44Tags.TimeInForce, type.isStop() ? "1346" : "16")
                 : message.has(FIX44Tags.ExpireTime) ? GOOD_TILL_DATE : UNSTATED;
         long expiresAt = expiryOf(message, time);
         boolean postOnly = asksForPostOnly(message);
         replace.replace(ticket.account, ticket.id, markets.pairOrCode(ticket.symbol), ticket.target, 0, 0);
-        replace.tif = postOnly ? TimeInForce.POST_ONLY : TimeInForce.GTC;
+        replace.tif = timeInForce(time, postOnly);
         replace.side = side(ticket);
         ticket.mark(replace)
                 .withExpiry(expiresAt)
+                .withSelfTrade(selfTradeOf(message))
                 .withStatesSide(message.has(FIX44Tags.Side))
                 .withStatesNoExpiry(time == '1');
         readAmounts(message, ticket, markets, replace);
@@ -103,7 +100,9 @@ final class Terms {
     private static void readAmounts(Fields message, Ticket ticket, Markets markets, Request request) {
         TermsReader reader = new TermsReader();
         Reason fault = reader.read(request, new Amounts(message), markets);
-        if (fault != null && (ticket.possDup || ticket.possResend)) {
+        // Only funds knows whether this gateway has the pair's present grid.
+        boolean restsOnGrid = fault == Reason.OFF_TICK || fault == Reason.OFF_LOT || fault == Reason.OVERFLOW;
+        if (restsOnGrid || (fault != null && (ticket.possDup || ticket.possResend))) {
             ticket.badTerms = fault;
             reader.keepFromActing(request, new Amounts(message), markets);
         } else if (fault != null) {
@@ -154,10 +153,16 @@ final class Terms {
         }
     }
 
-    private static boolean asksForPostOnly(Fields message) {
+    static boolean asksForPostOnly(Fields message) {
         // The standard's "trailing stop peg" adds nothing to the offset.
         String allowed = message.has(FIX44Tags.PegOffsetValue) ? "a" : "6";
         return message.has(FIX44Tags.ExecInst) && message.choice(FIX44Tags.ExecInst, allowed) == '6';
+    }
+
+    private static SelfTrade selfTradeOf(Fields message) {
+        return message.has(Kestrel.SELF_TRADE)
+                ? SelfTrade.values()[message.choice(Kestrel.SELF_TRADE, "123") - '1']
+                : SelfTrade.CANCEL_TAKER;
     }
 
     private static boolean trailsInBps(Fields message) {
@@ -165,6 +170,9 @@ final class Terms {
     }
 
     private static TimeInForce timeInForce(char time, boolean postOnly) {
+        if (postOnly && (time == '3' || time == '4')) {
+            throw new InvalidField(FIX44Tags.ExecInst, Fault.VALUE);
+        }
         return switch (time) {
             case '3' -> TimeInForce.IOC;
             case '4' -> TimeInForce.FOK;

@@ -314,6 +314,7 @@ final class VenueSession implements ReportListener {
                 .from(requireNonNull(store.cursor.get()))
                 .window(ClientOptions.MAX_WINDOW)
                 .promptAnswers()
+                .namesPairs()
                 .pacesTimers()
                 .needsOnly(Accounts.none())
                 .callTimeout(Session.CALL_TIMEOUT);

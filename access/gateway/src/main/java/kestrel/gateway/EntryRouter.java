@@ -1,17 +1,17 @@
 package kestrel.gateway;
 
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.LongSupplier;
 import kestrel.protocol.Decoder;
-import kestrel.protocol.LadderChange;
 import kestrel.protocol.LaneRecord;
 import kestrel.protocol.PlainResult;
 import kestrel.protocol.ResultReader;
 import kestrel.protocol.Stamp;
-import kestrel.protocol.Subject;
+import kestrel.protocol.client.FirmEnd;
 import kestrel.protocol.client.Notice;
 import kestrel.protocol.client.ReportWriter;
 import org.jspecify.annotations.Nullable;
@@ -22,6 +22,7 @@ final class EntryRouter implements Router {
     private final Set<Subscription> all;
     private final Stopwatch stopwatch;
     private final LongSupplier clock;
+    private final ArrayDeque<FirmEnd> firmEnds = new ArrayDeque<>();
     private final ResultReader result = new ResultReader();
     private final SubscriptionIndex.Matches requesters = new SubscriptionIndex.Matches();
     private final SubscriptionIndex.Matches makers = new SubscriptionIndex.Matches();
@@ -59,11 +60,13 @@ final class EntryRouter implements Router {
             if (result.nextPlainTrade()) {
                 routePlainTrade(feed);
             } else if (result.nextPlain()) {
+                routeFirmEnds(feed);
                 route(feed, result.plain);
             } else {
                 route(feed, result.next());
             }
         }
+        routeFirmEnds(feed);
         for (int i = 0; i < served.size(); i++) {
             Subscription each = served.get(i);
             each.inEntry = null;
@@ -104,7 +107,24 @@ final class EntryRouter implements Router {
         }
     }
 
+    private void routeFirmEnds(Feed feed) {
+        while (!firmEnds.isEmpty()) {
+            FirmEnd end = firmEnds.remove();
+            index.find(end.account(), feed, makers);
+            for (int i = 0, count = afforded(makers, feed); i < count; i++) {
+                reports(makers.found[i], feed).firmEnd(end);
+            }
+        }
+    }
+
     private void route(Feed feed, LaneRecord kind) {
+        FirmEnd end = FirmEnd.of(kind, result);
+        if (end != null) {
+            firmEnds.add(end);
+            return;
+        } else if (kind == LaneRecord.REQUEST || result.isUnrequested()) {
+            routeFirmEnds(feed);
+        }
         if (kind == LaneRecord.LADDER) {
             routeLadder(feed);
             return;
@@ -120,9 +140,7 @@ final class EntryRouter implements Router {
             index.find(result.trade.makerAccount, feed, makers);
         }
         boolean endsMaker = kind == LaneRecord.DONE && result.endsOthersOrder();
-        if (endsMaker && result.subject == Subject.OWN_MAKER) {
-            index.find(result.account, feed, makers);
-        } else if (!endsMaker) {
+        if (!endsMaker) {
             for (int i = 0, count = afforded(requesters, feed); i < count; i++) {
                 reports(requesters.found[i], feed).forRequester(kind, result);
             }
@@ -136,7 +154,7 @@ final class EntryRouter implements Router {
 
     private void routeLadder(Feed feed) {
         SubscriptionIndex.Matches owners = requesters;
-        if (result.isUnrequested() || result.ladder.cause == LadderChange.Cause.FIRM) {
+        if (result.isUnrequested()) {
             owners = makers;
             index.find(result.ladder.account, feed, owners);
         }

@@ -76,6 +76,11 @@ final class Market {
 
     /** The state is the one that a depth would have now. If the change ends a pause, its uncross follows as news of its own. */
     void tell(Notice.PairChanged notice) {
+        // A feed is told of a relisting as it moves to the new listing, and only then.
+        boolean isListing = notice.change() == Notice.Change.LISTED || notice.change() == Notice.Change.RELISTED;
+        if (notice.pair().state() == PairState.RELISTED || (isListing && notice.pair().hasPredecessor())) {
+            return;
+        }
         PairState shown = auction.phase().shown(notice.pair().state());
         toldState = shown;
         offer(new PairNews(
@@ -96,7 +101,9 @@ final class Market {
         PairState shown = now.phase().shown(heading.state);
         toldState = shown;
         top = null;
-        offer(new AuctionNews(pair, seq, heading.timeMicros, shown, now));
+        if (heading.state != PairState.RELISTED) {
+            offer(new AuctionNews(pair, seq, heading.timeMicros, shown, now));
+        }
     }
 
     void startAt(BookPage.Sequence last) {
@@ -115,7 +122,8 @@ final class Market {
 
     void change(Side side, long price, long shownLots, long hiddenLots, int orders) {
         levels.add(pair, side, price, shownLots, hiddenLots, orders);
-        if (!feeds.isEmpty()) {
+        // An update that named a level where only hidden lots have changed would give the iceberg away.
+        if (!feeds.isEmpty() && (shownLots != 0 || hiddenLots == 0)) {
             (side == Side.BUY ? touchedBids : touchedAsks).add(price);
         }
     }

@@ -57,6 +57,30 @@ class FeedTest {
     }
 
     @Test
+    void anUpdateDoesNotNameALevelThatHasOnlyLostHiddenLots() {
+        market.change(Side.SELL, 100, 2, 48, 1);
+        Feed feed = started();
+
+        market.change(Side.SELL, 100, 0, -10, 0);
+        market.publish(1);
+
+        assertThat(feed.poll()).isInstanceOfSatisfying(Update.class, update -> assertThat(update.asks()).isEmpty());
+    }
+
+    @Test
+    void theLanesNewsOfARelistingIsLeftToTheMoveOfTheFeed() {
+        Feed feed = started();
+        Pair old = OPENED.pair();
+
+        market.tell(new Notice.PairChanged(1, Notice.Change.RELISTED, old.withState(PairState.RELISTED)));
+        market.tell(new Notice.PairChanged(1, Notice.Change.RELISTED, old.succeeding(old, 1)));
+        market.tell(new Notice.PairChanged(1, Notice.Change.LISTED, old.succeeding(old, 1)));
+        market.tellState(new Market.Heading(1, 0, PairState.RELISTED, 0));
+
+        assertThat(feed.poll()).isNull();
+    }
+
+    @Test
     void newsThatComesAfterThePauseHasResumedDoesNotCallThePairOpen() {
         market.auction.startAt(Phase.BREAKER, 9, 100);
         Feed feed = started();

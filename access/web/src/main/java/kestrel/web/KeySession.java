@@ -56,6 +56,7 @@ final class KeySession implements ReportListener {
                         .clientOptions(login)
                         .accounts(Accounts.none())
                         .shared()
+.namesPairs()
                         .refusesReadsBeyondRate()
                         .callTimeout(CALL_TIMEOUT),
                 this);

@@ -37,7 +37,9 @@ final class Requests {
         switch (operation) {
             case NEW -> order(fields, account, id, pair, into);
             case CANCEL -> into.cancel(account, id, pair, fields.count(Field.TARGET_CLIENT_ORDER_ID));
-            case REPLACE -> into.replace(account, id, pair, fields.count(Field.TARGET_CLIENT_ORDER_ID), 0, 0);
+            case REPLACE -> 
+                into.replace(account, id, pair, fields.count(Field.TARGET_CLIENT_ORDER_ID), 0, 0).tif =
+                        fields.choice(Field.TIF, TIFS, TimeInForce.GTC);
             case QUOTE -> ladder(fields, markets, pair).toQuote(account, id, into);
             case PROTECT -> into.protect(account, id, pair, 0, fields.count(Field.WINDOW_MS, 0, Long.MAX_VALUE, 0));
             case MASS_CANCEL -> into.massCancel(account, id, pair);

@@ -47,6 +47,7 @@ public enum OrderField implements Field {
     /** On an order of the type {@link OrderType#OCO}. This and the next two are among its {@link Conditions}. */
     OCO(Part.TERMS, Rulebook.V0_7),
     STOP_LIMIT_PRICE(Part.TERMS, Rulebook.V0_7),
+    /** A replace repeats its order's {@code max_spend} here, also that of a stop. */
     OCO_MAX_SPEND(Part.TERMS, Rulebook.V0_7),
 
     /** On an {@code oco} that enters again: what it has filled so far, and the value of that. Only its shard sets them. */
@@ -118,9 +119,9 @@ public enum OrderField implements Field {
         return switch (this) {
             case LADDER, QUOTE_NUMBER, QUOTE_OUTCOME, ID_APART -> action == Action.QUOTE;
             case WINDOW_MILLIS, BY_VALUE -> action == Action.PROTECT;
-            case STOP_PRICE, STOP_LIMIT_PRICE, TRAIL, TRAIL_BPS, DISPLAY_LOTS ->
+            case STOP_PRICE, STOP_LIMIT_PRICE, OCO_MAX_SPEND, TRAIL, TRAIL_BPS, DISPLAY_LOTS ->
                 action == Action.NEW || action == Action.REPLACE;
-            case OCO, OCO_MAX_SPEND -> action == Action.NEW;
+            case OCO -> action == Action.NEW;
             default -> true;
         };
     }

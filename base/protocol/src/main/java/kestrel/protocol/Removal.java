@@ -19,6 +19,8 @@ public enum Removal {
     PAIR_RELISTED,
     /** Made by the shard itself, around an uncross that would take the value of the order's fills past 63 bits. */
     OVERFLOW,
+    /** Only frames of reports have it: a firm's self-trade rule has ended the order, for another account's request. */
+    SELF_TRADE,
     /** What a client reads for a cause of a later release. The venue never writes it. It stays last. */
     OTHER;
 

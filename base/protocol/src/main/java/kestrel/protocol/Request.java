@@ -17,7 +17,7 @@ public final class Request {
     /** On an accepted replace, funds sets this to the target's side. */
     public Side side = Side.BUY;
 
-    /** A FIX replace that is post only takes nothing, whatever its order is. Funds makes every other replace {@code GTC}. */
+    /** A FIX replace that is post only takes nothing, whatever its order is. A replace may repeat a stop's {@code IOC} or {@code FOK}. */
     public TimeInForce tif = TimeInForce.GTC;
 
     public boolean market;
@@ -623,6 +623,14 @@ public final class Request {
         return action == Action.NEW
                 || action == Action.REPLACE
                 || (action == Action.PROTECT && get(OrderField.BY_VALUE) == 0);
+    }
+
+    /** For a replace: whether it states a term that no replace can change, and that is not its order's. */
+    public boolean contradicts(TimeInForce ordersTif, SelfTrade ordersSelfTrade, long ordersMaxSpend) {
+        long spend = get(OrderField.OCO_MAX_SPEND);
+        return (!tif.canRest() && tif != ordersTif)
+                || (selfTrade() != SelfTrade.CANCEL_TAKER && selfTrade() != ordersSelfTrade)
+                || (spend != 0 && spend != ordersMaxSpend);
     }
 
     public boolean isPostOnlyReplace() {

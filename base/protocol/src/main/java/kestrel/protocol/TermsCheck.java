@@ -20,10 +20,8 @@ public final class TermsCheck {
         if (request.quantity <= 0 && !request.isByAmount()) {
             return Reason.BAD_QUANTITY;
         }
-        // A replace leaves a limit order that rests, and may only ask not to trade.
-        if (request.action == Action.REPLACE
-                ? request.market || !request.tif.canRest()
-                : market && request.tif != TimeInForce.IOC) {
+        // A replace may repeat its order's time in force, which is compared where the order is known.
+        if (request.action == Action.REPLACE ? request.market : market && request.tif != TimeInForce.IOC) {
             return Reason.BAD_TIF;
         }
         if (hasBadMaxSpend(request) || lacksMaxSpend(request)) {
@@ -57,8 +55,9 @@ public final class TermsCheck {
             return Reason.OVERFLOW;
         }
         boolean isInRange = terms.trail() >= 0 && terms.trailBps() >= 0 && terms.trailBps() <= Conditions.MAX_TRAIL_BPS;
+        long maxSpend = repeatedMaxSpend(request);
         boolean isAlone = (terms.trail() == 0 || terms.trailBps() == 0)
-                && terms.equals(new Conditions(0, false, 0, 0, terms.trail(), terms.trailBps(), 0));
+                && terms.equals(new Conditions(0, false, 0, maxSpend, terms.trail(), terms.trailBps(), 0));
         return isInRange && isAlone && request.price == 0 ? null : Reason.BAD_PRICE;
     }
 
@@ -72,10 +71,14 @@ public final class TermsCheck {
             return Reason.BAD_TIF;
         } else if (terms.isOco() && (terms.stopPrice() == 0 || !terms.isOnItsSideOf(request.side, request.price))) {
             return Reason.BAD_PRICE;
-        } else if (needsOcoMaxSpend(request) ? terms.maxSpend() <= 0 : terms.maxSpend() != 0) {
+        } else if (needsOcoMaxSpend(request) ? terms.maxSpend() <= 0 : terms.maxSpend() != repeatedMaxSpend(request)) {
             return Reason.BAD_AMOUNT;
         }
         return fits(pair, terms.stopLimitPrice(), request.quantity) ? null : Reason.OVERFLOW;
+    }
+
+    private static long repeatedMaxSpend(Request request) {
+        return request.action == Action.REPLACE ? Math.max(0, request.get(OrderField.OCO_MAX_SPEND)) : 0;
     }
 
     /** Whether it is an {@code oco} that would enter again as a market buy. */
@@ -135,19 +138,16 @@ public final class TermsCheck {
         return request.market && request.side == Side.BUY && request.maxSpend == 0 && request.isStop();
     }
 
-    /** Only an order that can stay open has an expiry time, and a replace changes neither that nor the self-trade choice. FIX engines repeat the time, so funds compares a FIX replace's. */
+    /** Only an order that can stay open has an expiry time, and a replace may repeat that and the self-trade choice, but changes neither. */
     public static @Nullable Reason faultInOptions(Request request) {
         if (request.action == Action.CANCEL) {
             return null;
         }
-        boolean mayHaveExpiry = request.action == Action.NEW
-                ? request.mayStayOpen()
-                : request.action == Action.REPLACE && request.sequence() != 0;
+        boolean mayHaveExpiry = request.action == Action.NEW ? request.mayStayOpen() : request.action == Action.REPLACE;
         if (request.validUntil() < 0 || request.expiresAt() < 0 || (request.expiresAt() != 0 && !mayHaveExpiry)) {
             return Reason.BAD_TIME;
         }
-        return (request.action == Action.REPLACE || request.isOfLadder())
-                        && request.selfTrade() != SelfTrade.CANCEL_TAKER
+        return request.isOfLadder() && request.selfTrade() != SelfTrade.CANCEL_TAKER
                 ? Reason.BAD_TIF
                 : null;
     }

@@ -208,6 +208,11 @@ public final class Rules {
         return reach(Rulebook.V0_8);
     }
 
+    /** A replace may repeat its order's time in force, self-trade choice and {@code max_spend}, and its shard compares them. */
+    public boolean compareRepeatedTerms() {
+        return reach(Rulebook.V0_8);
+    }
+
     /** A replace that may have been meant for an {@code oco} before its trigger does not move it afterwards. */
     public boolean keepTriggeredOcosInPlace() {
         return reach(Rulebook.V0_8);

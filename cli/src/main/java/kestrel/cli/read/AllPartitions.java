@@ -4,7 +4,6 @@ import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
-import kestrel.cli.output.CsvOutput;
 import kestrel.client.BlockingClient;
 import kestrel.cluster.CommandException;
 import kestrel.cluster.Progress;
@@ -16,15 +15,15 @@ import kestrel.cluster.Progress;
 final class AllPartitions {
     private AllPartitions() {}
 
-    /** {@code list} prints the rows of the partitions that it is given. */
-    static void print(BlockingClient client, CsvOutput out, Consumer<IntPredicate> list) {
+    /** {@code list} prints the rows of the partitions that it is given. {@code flush} runs before it waits for one. */
+    static void print(BlockingClient client, Runnable flush, Consumer<IntPredicate> list) {
         int partitions = client.markets().listing().partitions();
         List<Integer> absent = partitions == 1 ? List.of() : client.absentPartitions();
         list.accept(partition -> !absent.contains(partition));
         if (absent.isEmpty()) {
             return;
         }
-        out.flush();
+        flush.run();
         Progress.say("waiting for the accounts of funds partition "
                 + absent.stream().map(String::valueOf).collect(Collectors.joining(" and "))
                 + "; all others are listed. --account N waits only for that account's partition");

@@ -49,7 +49,7 @@ public final class BalancesCommand implements Runnable {
                 columns.amount(balance.asset(), balance.unsettled()).endRow();
             });
             if (account == null) {
-                AllPartitions.print(client, out, partitions -> client.listBalances(partitions, whole));
+                AllPartitions.print(client, out::flush, partitions -> client.listBalances(partitions, whole));
             } else {
                 client.balances(account).forEach(whole);
             }

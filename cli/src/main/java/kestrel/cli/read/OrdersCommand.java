@@ -3,7 +3,6 @@ package kestrel.cli.read;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.Objects;
-import java.util.function.Consumer;
 import kestrel.cli.options.Arguments;
 import kestrel.cli.options.Clients;
 import kestrel.cli.options.DirOption;
@@ -20,7 +19,6 @@ import kestrel.protocol.Words;
 import kestrel.protocol.funds.AccountCall;
 import kestrel.protocol.funds.AccountReply;
 import kestrel.protocol.funds.FillsMark;
-import kestrel.protocol.funds.OpenOrder;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -28,9 +26,7 @@ import picocli.CommandLine.Option;
 
 @Command(name = "orders", description = "Prints the open orders, or an account's closed ones, as CSV.")
 public final class OrdersCommand implements Runnable {
-    private static final String HEADER = "account,client_order_id,pair,side,price,quantity";
-
-    private static final String CLOSED_HEADER = HEADER + ",filled,reason,time_us,label," + Columns.CONDITIONS;
+    private static final String CLOSED_HEADER = OpenOrderRows.HEADER + ",filled,reason,time_us,label," + Columns.CONDITIONS;
 
     @Option(names = "--closed", description = "Those that have ended, the last first. Needs --account.")
     boolean closed;
@@ -43,13 +39,10 @@ public final class OrdersCommand implements Runnable {
     @Nullable
     String pairName;
 
-    /**
-     * Tells waiting stops from resting orders. It is off so that programs written for 0.5.0 get the columns that they know. Turn it
-     * on for accounts that use stops (journal/commands.md).
-     */
+    /** For a program that wants the same columns every time. It is off since scripts compare a list of plain orders whole (journal/commands.md). */
     @Option(
             names = "--stop-prices",
-            description = "Add stop_price and the other columns that only a stop, an oco or an iceberg fills.")
+            description = "Print the columns of stops, ocos and icebergs even if the list has none.")
     boolean withStopPrices;
 
     @Mixin
@@ -112,22 +105,16 @@ public final class OrdersCommand implements Runnable {
 
     private void print(BlockingClient client) {
         int pair = pair(client);
-        try (CsvOutput out = CsvOutput.toStandardOutput(withStopPrices ? HEADER + "," + Columns.CONDITIONS : HEADER)
-                .withProgress(new Progress("orders", 0))) {
-            Columns columns = new Columns(client.markets().listing(), out);
-            Consumer<OpenOrder> rows = order -> {
-                out.number(order.account()).number(order.clientOrderId());
-                columns.pair(order.pair()).text(Words.of(order.side()));
-                columns.priceAndQuantity(order.pair(), order.price(), order.quantity());
-                if (withStopPrices) {
-                    columns.conditions(order.pair(), order.state());
-                }
-                out.endRow();
-            };
+        try (OpenOrderRows rows = new OpenOrderRows(client.markets().listing(), CsvOutput::toStandardOutput)) {
+            if (withStopPrices) {
+                rows.widen();
+            }
             if (account == null) {
-                AllPartitions.print(client, out, partitions -> client.listOrders(partitions, rows));
+                // The orders of a partition that is away may need the columns.
+                AllPartitions.print(
+                        client, () -> rows.widen().flush(), partitions -> client.listOrders(partitions, rows::add));
             } else {
-                client.openOrders(account, pair).rows().forEach(rows);
+                client.openOrders(account, pair).rows().forEach(rows::add);
             }
         }
     }

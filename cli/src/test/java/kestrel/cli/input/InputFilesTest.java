@@ -297,7 +297,7 @@ class InputFilesTest {
                         0,1,replace,3,BTC-USD,,,ioc,100,1,1,
                         0,1,replace,4,BTC-USD,,limit,fok,100,1,1,
                         0,1,replace,5,BTC-USD,,market,,100,1,1,
-                        """)).containsExactly("10000 x 10000", "BAD_TIF", "BAD_TIF", "BAD_TIF");
+                        """)).containsExactly("10000 x 10000", "10000 x 10000", "10000 x 10000", "BAD_TIF");
 
         List<TimeInForce> tifs = new ArrayList<>();
         OrderFile.read(file(ORDER_HEADER + """

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import java.util.stream.Stream;
 import kestrel.log.Archive;
 import kestrel.log.Folder;
@@ -90,13 +91,19 @@ public final class Historian implements Agent {
     private long indexAt;
     private boolean failing;
 
+    /** For a process that cannot have the ledger. */
     public Historian(Host host, Archive archive, Folder indexFolder) {
+        this(host, archive, indexFolder, _ -> {});
+    }
+
+    /** @param demand has funds commit a later stamp than the one given, even if it is idle */
+    public Historian(Host host, Archive archive, Folder indexFolder, LongConsumer demand) {
         this.host = host;
         this.archive = archive;
         index = new LedgerIndex(indexFolder, host.mesh().self(), host.tuning().get(Setting.SEGMENT_BYTES));
         marketIndex = new MarketIndex(indexFolder, host.mesh().self(), index);
         market = new MarketHistorian(
-                host, archive, marketIndex, new LogFiles().telling(failedReads.of(ServiceNames.SETTLEMENT)));
+                host, archive, marketIndex, new LogFiles().telling(failedReads.of(ServiceNames.SETTLEMENT)), demand);
         checkpoints =
                 new Checkpoints(host, new Folder(indexFolder.disk(), Checkpoints.FOLDER, indexFolder.clusterId()));
         lookUp = new StretchReader(indexFolder);

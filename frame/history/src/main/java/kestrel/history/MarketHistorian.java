@@ -4,6 +4,7 @@ import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import java.util.stream.Stream;
 import kestrel.log.Archive;
 import kestrel.log.Log;
@@ -17,6 +18,7 @@ import kestrel.platform.Agent;
 import kestrel.protocol.Decoder;
 import kestrel.protocol.Encoder;
 import kestrel.protocol.MalformedException;
+import kestrel.protocol.Stamp;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,10 +32,13 @@ final class MarketHistorian implements Agent {
     private static final long WAIT_NANOS = 200_000_000;
 
     private static final long GIVE_UP_NANOS = 5 * WAIT_NANOS;
+    /** The ledger's time moves only with the logs, so on an idle venue a question has funds move it once it is this old. */
+    private static final long STALE_MICROS = 1_000_000;
+
     private static final long POLL_NANOS = 1_000_000;
 
     private static final class Asked {
-        final long throughStamp;
+        long throughStamp;
         final MarketQuery query;
         final Consumer<Encoder> answer;
         final long askedNanos;
@@ -54,6 +59,9 @@ final class MarketHistorian implements Agent {
     private final Host host;
     private final Archive archive;
     private final MarketIndex index;
+    private final LongConsumer demand;
+    private long demandedStamp;
+    private long nextDemandNanos = Long.MIN_VALUE;
     private final List<Asked> waiting = new ArrayList<>();
     private final List<Asked> running = new ArrayList<>();
     private ArchiveWatch.@Nullable Watched worker;
@@ -62,7 +70,9 @@ final class MarketHistorian implements Agent {
     private final LogFiles ledger;
     private final MarketParts parts;
 
-    MarketHistorian(Host host, Archive archive, MarketIndex index, LogFiles ledger) {
+    /** @param demand has funds commit a later stamp than the one given */
+    MarketHistorian(Host host, Archive archive, MarketIndex index, LogFiles ledger, LongConsumer demand) {
+        this.demand = demand;
         this.host = host;
         this.archive = archive;
         this.index = index;
@@ -100,6 +110,9 @@ final class MarketHistorian implements Agent {
             asked.answer.accept(failure("it has no ledger to read now"));
             return true;
         }
+        if (asked.end < 0 && source.watermark() > 0 && nowNanos - asked.askedNanos < WAIT_NANOS) {
+            moveTimeIfStale(asked, source.watermark(), nowNanos);
+        }
         if (asked.end < 0
                 && source.watermark() > 0
                 && (source.watermark() >= asked.throughStamp || nowNanos - asked.askedNanos >= WAIT_NANOS)) {
@@ -120,6 +133,17 @@ final class MarketHistorian implements Agent {
             }
         });
         return true;
+    }
+
+    private void moveTimeIfStale(Asked asked, long watermark, long nowNanos) {
+        if (host.platform().wallMicros() - Stamp.micros(watermark) > STALE_MICROS) {
+            if (nowNanos >= nextDemandNanos) {
+                nextDemandNanos = nowNanos + 1000 * STALE_MICROS;
+                demandedStamp = watermark + 1;
+                demand.accept(demandedStamp);
+            }
+            asked.throughStamp = Math.max(asked.throughStamp, demandedStamp);
+        }
     }
 
     private Encoder search(Asked asked, Segments segments) {

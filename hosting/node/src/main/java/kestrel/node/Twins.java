@@ -45,7 +45,7 @@ final class Twins implements Agent {
     private int settlementIndex;
 
     Twins(Host host, Leaders leaders, Archive archive, Folder indexFolder, ShardTestHooks quirks) {
-        historian = new Historian(host, archive, indexFolder);
+        historian = new Historian(host, archive, indexFolder, leaders::demand);
         this.host = host;
         this.leaders = leaders;
         this.archive = archive;

@@ -9,6 +9,8 @@ import java.util.Objects;
 import kestrel.protocol.Ladder;
 import kestrel.protocol.Outcome;
 import kestrel.protocol.PairState;
+import kestrel.protocol.Quotes;
+import kestrel.protocol.Reason;
 import kestrel.protocol.Request;
 import kestrel.protocol.RequestOptions;
 import kestrel.protocol.funds.AccountCall;
@@ -86,6 +88,19 @@ class RelistTest extends Story {
         assertThat(answers(pull(), pull())).containsExactly("locked 0", "repeated");
         var fate = (AccountReply.FateOf) client.ask(new AccountCall.ReadFate(1, ANN, 7, true, 0, 0, BTC_USD));
         assertThat(fate.fate().outcome()).isEqualTo(Outcome.APPLIED);
+    }
+
+    @Test
+    void whatAnApiReadOnTheOldGridLeavesItsIdFreeForTheNew() {
+        operate(RELIST);
+        int next = venue.listing.pairs().size();
+        Request offGrid = Quotes.fail(new Request().quote(ANN, 3, BTC_USD, Ladder.EMPTY), Reason.OFF_TICK);
+
+        assertThat(answers(buy(1, BTC_USD, 10, 0).withOnce(), buy(2, BTC_USD, 10, 2).withOnce(), offGrid.withOnce()))
+                .containsOnly("pair_relisted");
+        assertThat(answers(buy(1, next, 5, 1).withOnce(), buy(2, next, 5, 1).withOnce()))
+                .containsOnly("locked 10");
+        answers(new Request().massCancel(ANN, 9, Request.ALL_PAIRS));
     }
 
     @Test

@@ -206,11 +206,14 @@ class RemovalTest extends Story {
     @Test
     void optionsThatCannotApplyAreRejected() {
         Request ioc = new Request().limit(ANN, 2, BTC_USD, Side.BUY, TimeInForce.IOC, 1, 1);
+        answers(buy(9, BTC_USD, 1, 1));
+        Request makesIoc = replace(4, BTC_USD, 9, 1, 1);
+        makesIoc.tif = TimeInForce.IOC;
         assertThat(answers(
                         buy(1, BTC_USD, 1, 1).with(NO_OPTIONS.withExpiry(-1)),
                         ioc.with(NO_OPTIONS.withExpiry(5)),
-                        replace(3, BTC_USD, 1, 1, 1).with(NO_OPTIONS.withExpiry(5)),
-                        replace(4, BTC_USD, 1, 1, 1).with(NO_OPTIONS.withSelfTrade(SelfTrade.CANCEL_BOTH))))
+                        replace(3, BTC_USD, 9, 1, 1).with(NO_OPTIONS.withExpiry(5)),
+                        makesIoc))
                 .containsExactly("bad_time", "bad_time", "bad_time", "bad_tif");
     }
 

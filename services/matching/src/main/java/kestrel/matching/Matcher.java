@@ -277,7 +277,9 @@ final class Matcher {
             targetState.isRepeated = true;
         }
         Conditions before = order.conditions();
-        if (changesType(request, before) || undoesTrigger(request, order)) {
+        if (changesType(request, before)
+                || undoesTrigger(request, order)
+                || request.contradicts(TimeInForce.GTC, Traits.selfTrade(order.traits), before.maxSpend())) {
             return Outcome.WRONG_TYPE;
         } else if (openLots <= 0) {
             takeOff(pair, order, Outcome.CANCELLED, request.locked);

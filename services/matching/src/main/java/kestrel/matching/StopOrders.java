@@ -128,7 +128,8 @@ final class StopOrders {
         } else if (order.market != (request.price == 0)
                 || order.trails() != request.trails()
                 || request.conditions().stopLimitPrice() != 0
-                || request.displayLots() != 0) {
+                || request.displayLots() != 0
+                || request.contradicts(order.tif, order.selfTrade(), order.maxSpend)) {
             return Outcome.WRONG_TYPE;
         }
         setReplaced(pair, request);

@@ -164,7 +164,7 @@ public final class Terms {
             case EXPIRY, EXPIRY_TIMER -> Removal.EXPIRY;
             case PROTECTION -> Removal.PROTECTION;
             case VALUE_LIMIT -> Removal.VALUE_LIMIT;
-            case OTHER -> throw new IllegalArgumentException("a removal of a later release");
+            case OTHER, SELF_TRADE -> throw new IllegalArgumentException("no report has the removal " + cause);
             case PAIR_DELISTED, PAIR_RELISTED -> Removal.PAIR_ENDED;
             case OVERFLOW -> Removal.OVERFLOW;
         };

@@ -103,7 +103,7 @@ final class ControlMix {
             options =
                     options.withExpiry(wallMicros + random.nextInt(-20_000, random.nextBoolean() ? 50_000 : 1_000_000));
         }
-        if (sharesExpiries && request.action == Action.NEW && request.mayStayOpen() && random.nextInt(4) > 0) {
+        if (sharesExpiries && request.action == Action.NEW && request.mayStayOpen() && random.nextBoolean()) {
             options = options.withExpiry(
                     (wallMicros / SHARED_EXPIRY_MICROS + random.nextInt(1, 8)) * SHARED_EXPIRY_MICROS);
         }

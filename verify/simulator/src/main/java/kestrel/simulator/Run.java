@@ -100,7 +100,8 @@ public final class Run {
         world = new World(seed);
         random = world.newRandom();
         drill = plot.drill();
-        Scenario drawn = plot.applyTo(Scenario.draw(random, machines));
+        Scenario usual = plot.applyTo(Scenario.draw(random, machines));
+        Scenario drawn = controls.has(Feature.EXPIRIES) ? usual.withDenseTraffic() : usual;
         scenario = controls.has(Feature.WRONG_ELECTIONS) && seed % 2 == 0 ? drawn.withLittleUndo() : drawn;
         if (trace != null) {
             world.traceTo(trace.lines());
@@ -117,6 +118,10 @@ public final class Run {
             world.network().pace(SMALL_MACHINES_ROUND_TRIP);
         }
         Blueprint spread = Blueprint.draw(scenario, controls.allowance(), random);
+        // With large entries a shard would end all that are due at once.
+        while (controls.has(Feature.EXPIRIES) && spread.tradesPerEntry() != 1) {
+            spread = Blueprint.draw(scenario, controls.allowance(), random);
+        }
         Blueprint plain = plot.oneHost()
                 ? spread.onOneHost()
                 : chosenBreak == WrongElections.Break.ZONE ? spread.inThreeZones() : spread;

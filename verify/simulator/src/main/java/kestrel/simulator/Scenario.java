@@ -78,6 +78,11 @@ record Scenario(
                 faults, tuning.with(Setting.FUNDS_SEGMENT_BYTES, segment).with(Setting.DISK_BUDGET_BYTES, 6 * segment));
     }
 
+    /** With so many requests that some of each kind arrive while expired orders are still on the books. */
+    Scenario withDenseTraffic() {
+        return with(Duration.ofMillis(3L * traders), faults, tuning);
+    }
+
     /** With a leader that waits for commits after a few requests. */
     Scenario withLittleUndo() {
         return with(faults, tuning.with(Setting.UNDO_BYTES, 1024));
@@ -91,6 +96,10 @@ record Scenario(
     }
 
     private Scenario with(List<Fault> newFaults, Tuning newTuning) {
+        return with(requestGap, newFaults, newTuning);
+    }
+
+    private Scenario with(Duration newRequestGap, List<Fault> newFaults, Tuning newTuning) {
         return new Scenario(
                 partitions,
                 matchingProcesses,
@@ -98,7 +107,7 @@ record Scenario(
                 pairs,
                 traders,
                 accountsPerTrader,
-                requestGap,
+                newRequestGap,
                 storm,
                 faultGap,
                 newFaults,

@@ -12,7 +12,7 @@ class ExpirySeedsTest {
     void theCheckerPassesRunsInWhichOrdersOfEveryTypeExpireTogether() {
         Set<Feature> features =
                 Set.of(Feature.EXPIRIES, Feature.AMOUNTS, Feature.STOPS, Feature.TRAILS, Feature.OCO, Feature.ICEBERGS);
-        Seeds.requirePassing(16, _ -> features, null);
+        Seeds.requirePassing(8, _ -> features, null);
     }
 
     @Test

@@ -68,7 +68,7 @@ class FixTermsTest extends FixScene {
             // The dictionary does not give a replace all of an order's fields.
             ann.send(replace("c", "a", 1, "11") + "|" + fields).expect(reject.replace("|373=5", ""));
         }
-        ann.send(replace("c", "a", 1, "11") + "|9003=2").expect("35=3|371=9003");
+        ann.send(replace("e", "a", 1, "11") + "|9003=2").expect("35=9|58=wrong_type*");
         ann.send(replace("c", "a", 1, "11") + "|586=20270101-00:00:00").expect("35=3|371=586");
 
         assertThat(labelsOf(1)).containsExactly("a");

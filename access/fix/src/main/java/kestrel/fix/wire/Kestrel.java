@@ -45,7 +45,7 @@ public final class Kestrel {
     public static boolean isMisplaced(int tag, int type) {
         return switch (tag) {
             case CANCEL_ON_DISCONNECT, ACCOUNTS -> type != FIX44MsgTypes.Logon;
-            case SELF_TRADE -> type != FIX44MsgTypes.NewOrderSingle;
+            case SELF_TRADE -> type != FIX44MsgTypes.NewOrderSingle && type != FIX44MsgTypes.OrderCancelReplaceRequest;
             case PROTECTION_QUANTITY, PROTECTION_WINDOW, PROTECTION_VALUE -> type != FIX44MsgTypes.MassQuote;
             case OCO, STOP_LIMIT_PRICE ->
                 type != FIX44MsgTypes.NewOrderSingle && type != FIX44MsgTypes.OrderCancelReplaceRequest;

@@ -38,16 +38,13 @@ public enum ReportRecord {
     /** The rebate of the next maker's fill. */
     static final int REBATE_KIND = 80;
 
-    /**
-     * The self-trade rule has ended a resting order of the firm's other account. As a maker's {@code done}, clients of 0.6.0 would take
-     * it for the end of the last order that had a fill.
-     */
+    /** A {@link FirmEnd}, as gateways of 0.7.0 write it. */
     static final int FIRM_DONE_KIND = 81;
 
     /** The public id of the next resting order, if its pair sequence number does not give it, or of the part that the next maker's fill shows. */
     static final int KEPT_PLACE_KIND = 82;
 
-    /** As {@link #FIRM_DONE_KIND}, for a level. They would take a change to a ladder for one of the last request's account. */
+    /** As {@link #FIRM_DONE_KIND}, for a level. */
     static final int FIRM_LADDER_KIND = 83;
 
     /** The {@link kestrel.protocol.Conditions} of the next state. */

@@ -10,6 +10,8 @@ import kestrel.protocol.OrderState;
 import kestrel.protocol.Outcome;
 import kestrel.protocol.PlainResult;
 import kestrel.protocol.PublicIds;
+import kestrel.protocol.Quotes;
+import kestrel.protocol.Removal;
 import kestrel.protocol.Request;
 import kestrel.protocol.RequestCodec;
 import kestrel.protocol.ResultReader;
@@ -36,6 +38,8 @@ public final class ReportWriter {
     private long pairSeq;
     private int highestPair;
     private int requestStart;
+    /** Whether the frame has what {@link #stopClientsThatLackStops} writes. */
+    private boolean isGuarded;
 
     public void start(int shard, long positionAfter, int chainAfter, long stamp, Encoder frame) {
         out = frame.clear()
@@ -47,6 +51,7 @@ public final class ReportWriter {
         codec.reset();
         pairSeq = 0;
         highestPair = 0;
+        isGuarded = false;
     }
 
     /** Among the frame's records so far. */
@@ -56,6 +61,9 @@ public final class ReportWriter {
 
     /** The reader's current record, for the account that made the request. */
     public void forRequester(LaneRecord kind, ResultReader result) {
+        if (kind == LaneRecord.REQUEST && !isGuarded && result.request.isTriggered() && !result.isContinued()) {
+            stopClientsThatLackStops(result.request, result.pairSeq);
+        }
         if (result.detail != null) {
             later(new Encoder(2).u8(ReportRecord.DETAIL_KIND).code(result.detail));
         }
@@ -109,15 +117,8 @@ public final class ReportWriter {
         done(side, Subject.MAKER, Outcome.FILLED);
     }
 
-    /** The reader's current trade, or a {@code done} that {@link ResultReader#endsOthersOrder}, for the maker. */
+    /** The reader's current trade, or its maker's {@code done}, for the maker. */
     public void forMaker(LaneRecord kind, ResultReader result) {
-        if (kind == LaneRecord.DONE && result.subject == Subject.OWN_MAKER) {
-            nameCause(result);
-            state(OrderState.OF_MAKER, result.states.requester);
-            scratch.clear().u8(ReportRecord.FIRM_DONE_KIND).varint(result.account);
-            later(scratch.varint(result.clientOrderId).code(result.side));
-            return;
-        }
         if (kind != LaneRecord.TRADE) {
             state(OrderState.OF_MAKER, result.states.maker);
             done(result);
@@ -178,8 +179,43 @@ public final class ReportWriter {
 
     public void ladder(LadderChange change) {
         highestPair = Math.max(highestPair, change.pair);
-        boolean ofFirm = change.cause == LadderChange.Cause.FIRM;
-        change.write(scratch.clear().u8(ofFirm ? ReportRecord.FIRM_LADDER_KIND : ReportRecord.LADDER_KIND));
+        change.write(scratch.clear().u8(ReportRecord.LADDER_KIND));
+        later(scratch);
+    }
+
+    /** It may not come amid a request's events. */
+    public void firmEnd(FirmEnd end) {
+        if (end.state() != null) {
+            conditions(end.state());
+        }
+        removal(end.account(), end.pair(), end.order(), end.pairSeq());
+        if (end.ladder() != null) {
+            ladder(end.ladder());
+            return;
+        } else if (end.state() != null) {
+            end.state().write(out.u8(OrderState.OF_REQUESTER));
+        }
+        done(end.side(), Subject.TARGET, Outcome.SELF_TRADE);
+    }
+
+    private void removal(long account, int onPair, long order, long ownPairSeq) {
+        codec.write(new Request().remove(account, onPair, order, Removal.SELF_TRADE), out);
+        out.varint(ownPairSeq);
+        pair = onPair;
+        pairSeq = ownPairSeq;
+        highestPair = Math.max(highestPair, pair);
+    }
+
+    /**
+     * A client of 0.6.0 would take a stop that enters its book for a new request, and its logon is that of a later client. So this writes
+     * what only it cannot read, and stops at with an error: a removal of no levels, in a kind of record that 0.7.0 added.
+     */
+    private void stopClientsThatLackStops(Request stop, long stopsPairSeq) {
+        isGuarded = true;
+        removal(stop.account, stop.pair, Quotes.ladderId(stop.pair), stopsPairSeq);
+        new LadderChange()
+                .start(LadderChange.Cause.FIRM, stop.account, stop.pair, stopsPairSeq)
+                .write(scratch.clear().u8(ReportRecord.FIRM_LADDER_KIND));
         later(scratch);
     }
 

@@ -22,10 +22,14 @@ import kestrel.protocol.Action;
 import kestrel.protocol.Key;
 import kestrel.protocol.Ladder;
 import kestrel.protocol.Listing;
+import kestrel.protocol.OrderField;
+import kestrel.protocol.Outcome;
 import kestrel.protocol.Pair;
+import kestrel.protocol.PairState;
 import kestrel.protocol.Quotes;
 import kestrel.protocol.Reason;
 import kestrel.protocol.Request;
+import kestrel.protocol.SelfTrade;
 import kestrel.protocol.Side;
 import kestrel.protocol.TermsCheck;
 import kestrel.protocol.TimeInForce;
@@ -160,11 +164,21 @@ public final class Admission {
         if (!state.isListed(request.pair) && !(mass && request.pair == Request.ALL_PAIRS)) {
             return state.listsNameOf(request.pair) ? Reason.NOT_READY : state.lag.weigh(Reason.UNKNOWN_PAIR);
         }
-        if (request.cancels()) {
+        if (isOffAnEarlierGrid(request)) {
+            return Reason.PAIR_RELISTED;
+        } else if (request.cancels()) {
             // It has no amounts to misread, and its sender may not have heard of a relisting.
             request.pair = state.latestIdOf(request.pair);
         }
         return receipts.weighFault(request, request.isOfLadder() ? judgeForLadder(request) : faultInOrder(request));
+    }
+
+    /** For a quote that its sender has made to fail, and that might fit the grid which the pair has now. */
+    private boolean isOffAnEarlierGrid(Request request) {
+        Outcome verdict = request.action == Action.QUOTE ? Quotes.verdict(request) : null;
+        return (verdict == Outcome.OFF_TICK || verdict == Outcome.OFF_LOT || verdict == Outcome.OVERFLOW)
+                && state.pair(request.pair).state() == PairState.RELISTED
+                && receipts.repeat(request) == null;
     }
 
     private @Nullable Reason faultInOrder(Request request) {
@@ -263,11 +277,12 @@ public final class Admission {
                 && state.isMisnamed(request, state.orders.find(request.account, request.target));
     }
 
-    /** Why what a FIX replace says of its order is wrong, or null. */
+    /** Why what a replace says of its order is wrong, or null. The shard compares the terms that funds does not keep. */
     @Nullable
     Reason misfit(Request replace, int target) {
-        if (target == NONE) {
-            return null;
+        Reason unrepeatable = replace.action == Action.REPLACE ? whyNotRepeated(replace, target) : null;
+        if (target == NONE || unrepeatable != null) {
+            return unrepeatable;
         }
         if (replace.statesSide() && replace.side != state.orders.side(target)) {
             return Reason.BAD_ID;
@@ -277,6 +292,17 @@ public final class Admission {
                 ? replace.statesNoExpiry() && state.orders.expires(target)
                 : expiresAt != state.describe(target).expiresAt();
         return isOtherTime ? Reason.BAD_TIME : null;
+    }
+
+    /** Only a stop can be open with {@code ioc} or {@code fok}, and only a stop or an {@code oco} with a {@code max_spend}. */
+    private @Nullable Reason whyNotRepeated(Request replace, int target) {
+        boolean isCompared = state.rules.compareRepeatedTerms();
+        boolean mayBeStop = target == NONE ? replace.isStop() : state.orders.cameWithConditions(target);
+        if ((!replace.tif.canRest() && !(isCompared && mayBeStop))
+                || (replace.selfTrade() != SelfTrade.CANCEL_TAKER && !isCompared)) {
+            return Reason.BAD_TIF;
+        }
+        return replace.get(OrderField.OCO_MAX_SPEND) == 0 || (isCompared && mayBeStop) ? null : Reason.BAD_AMOUNT;
     }
 
     private @Nullable Reason whyTooLate(Attachment from, Request request) {
@@ -337,7 +363,9 @@ public final class Admission {
 
     /** For a rejection that depends on the moment, and that a repeat must therefore be told of. */
     public Verdict reject(Attachment from, Request request, Reason reason) {
-        return answerDenied(from, request, receipts.keepRejection(from.throttle, request, reason));
+        // The old listing never returns, so every copy for it gets this answer. One that an API reads on the new grid must be free to act.
+        boolean isKept = reason != Reason.PAIR_RELISTED;
+        return answerDenied(from, request, isKept ? receipts.keepRejection(from.throttle, request, reason) : reason);
     }
 
     private Verdict idInUse(Attachment from, Request request, boolean pastBarrier) {

@@ -10,6 +10,7 @@ import kestrel.protocol.Action;
 import kestrel.protocol.History;
 import kestrel.protocol.OrderField;
 import kestrel.protocol.Outcome;
+import kestrel.protocol.PairState;
 import kestrel.protocol.Quotes;
 import kestrel.protocol.Reason;
 import kestrel.protocol.Request;
@@ -123,13 +124,16 @@ public final class RepeatCheck {
             // Its API has yet to hear of the grid on which the first copy was read.
             return Reason.NOT_READY;
         }
+        // The terms may be right on the grid that the pair has now.
+        boolean isOutdated = state.isListed(request.pair) && state.pair(request.pair).state() == PairState.RELISTED;
+        Reason verdict = isOutdated ? Reason.PAIR_RELISTED : fault;
         if (state.isListed(request.pair) && state.pair(request.pair).hasPredecessor()) {
             Reason repeat = repeat(request);
-            return repeat == Reason.REPEATED || repeat == Reason.TOO_OLD ? repeat : fault;
+            return repeat == Reason.REPEATED || repeat == Reason.TOO_OLD ? repeat : verdict;
         }
         return receipt != null && receipt.wasRejectedAs(Reason.UNKNOWN_PAIR) && isCopy(request, receipt)
                 ? Reason.REPEATED
-                : fault;
+                : verdict;
     }
 
     private @Nullable Receipt earlier(Request request) {

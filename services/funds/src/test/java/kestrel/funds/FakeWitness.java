@@ -36,7 +36,13 @@ final class FakeWitness {
             log(cursor.place()).put(appended.number(), appended);
             records.add(appended);
         }
-        return new Report(records, true, "");
+        return new Report(records, true);
+    }
+
+    /** As another venue would. */
+    void append(String place, PayoutRecord.Content content) {
+        PayoutRecord last = log(place).lastEntry().getValue();
+        log(place).put(last.number() + 1, PayoutRecord.of(last.number() + 1, last.hash(), content));
     }
 
     List<Payout> payouts(String place) {

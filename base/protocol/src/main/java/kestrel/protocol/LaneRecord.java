@@ -34,12 +34,28 @@ public enum LaneRecord {
     /** In a slice, from the order log: accounts whose orders must end, since their timers are due and their partition is away. */
     STRANDED,
     /** In a slice: a {@link Prompt} that gets no answer, from another partition than the one that should have ended a pause. */
-    END_PAUSE;
+    END_PAUSE,
+    /** In a slice, while a partition is away: has the shard end orders whose expiry time has come. It gets no answer. */
+    END_EXPIRED,
+    /**
+     * A {@link ValueLimit}, after the number of its setting among all that a shard has had, which is the same on every shard. In a
+     * shard's log it is the answer to that setting, and is given as a {@link #PROMPT}. In a slice it is a trip from another partition
+     * than the account's, and gets no answer.
+     */
+    NUMBERED_LIMIT;
 
     static final int ESCAPE = 7 << 5;
 
     private static final int SHORT_CODES = 8;
     private static final LaneRecord[] VALUES = values();
+
+    /** For a record of a slice: whether its partition counts on a result. */
+    public boolean isAwaited() {
+        return switch (this) {
+            case RESUME, STRANDED, END_PAUSE, END_EXPIRED, NUMBERED_LIMIT -> false;
+            default -> true;
+        };
+    }
 
     /** Starts a record that has no flags. */
     Encoder start(Encoder out) {

@@ -40,6 +40,9 @@ public final class ResultReader {
     /** What a {@code PROMPT} answers, unless that is a {@link Prompt}. */
     public @Nullable ValueLimit valueLimit;
 
+    /** Of that limit's setting, or zero. See {@link LaneRecord#NUMBERED_LIMIT}. */
+    public long limitNumber;
+
     /** Set if a {@code PROMPT} stands for this. */
     public @Nullable CascadeMark cascade;
 
@@ -189,8 +192,9 @@ public final class ResultReader {
         continued = false;
         unrequested = true;
         switch (kind) {
-            case PROMPT, VALUE_LIMIT, CASCADE -> {
-                valueLimit = kind == LaneRecord.VALUE_LIMIT ? ValueLimit.read(in) : null;
+            case PROMPT, VALUE_LIMIT, NUMBERED_LIMIT, CASCADE -> {
+                limitNumber = kind == LaneRecord.NUMBERED_LIMIT ? in.varint() : 0;
+                valueLimit = kind == LaneRecord.VALUE_LIMIT || limitNumber != 0 ? ValueLimit.read(in) : null;
                 cascade = kind == LaneRecord.CASCADE ? CascadeMark.read(in) : null;
                 return LaneRecord.PROMPT;
             }

@@ -141,8 +141,12 @@ public final class ResultWriter {
         change.write(LaneRecord.LADDER.start(out));
     }
 
-    public void answer(ValueLimit limit) {
-        limit.write(LaneRecord.VALUE_LIMIT.start(out));
+    /** @param number see {@link LaneRecord#NUMBERED_LIMIT}. Zero for a trip, and under the rules before 0.8 */
+    public void answer(ValueLimit limit, long number) {
+        limit.write(
+                number == 0
+                        ? LaneRecord.VALUE_LIMIT.start(out)
+                        : LaneRecord.NUMBERED_LIMIT.start(out).varint(number));
     }
 
     public void cascade(CascadeMark mark) {

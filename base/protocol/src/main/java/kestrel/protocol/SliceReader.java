@@ -27,6 +27,7 @@ public final class SliceReader {
     private boolean late;
     private List<Long> lateAccounts = List.of();
     private long salt;
+    private long limitNumber;
     private Rulebook rules = Rulebook.V0_2;
 
     public SliceReader wrap(Decoder slice) {
@@ -115,7 +116,11 @@ public final class SliceReader {
             case REQUEST -> codec.read(firstByte, in, into);
             case TRANSFER -> transfers.read(firstByte, in, transfer);
             case OPERATION -> operated = Operated.read(in);
-            case RESUME -> {}
+            case RESUME, END_EXPIRED -> {}
+            case NUMBERED_LIMIT -> {
+                limitNumber = in.varint();
+                valueLimit = ValueLimit.read(in);
+            }
             case STRANDED -> stranded = in.list(Decoder::varint);
             case PROMPT -> prompt = Prompt.read(in);
             case END_PAUSE -> prompt = new Prompt(in.count(), false, 0);
@@ -143,6 +148,11 @@ public final class SliceReader {
 
     public ValueLimit valueLimit() {
         return Objects.requireNonNull(valueLimit);
+    }
+
+    /** See {@link LaneRecord#NUMBERED_LIMIT}. */
+    public long limitNumber() {
+        return limitNumber;
     }
 
     public List<Long> stranded() {

@@ -93,6 +93,16 @@ public final class SliceWriter {
         LaneRecord.END_PAUSE.start(output()).varint(pair);
     }
 
+    public void endExpired() {
+        LaneRecord.END_EXPIRED.start(output());
+    }
+
+    /** See {@link LaneRecord#NUMBERED_LIMIT}. */
+    public void tripForOwner(long account, int asset, long number) {
+        ValueLimit.trip(account, asset)
+                .write(LaneRecord.NUMBERED_LIMIT.start(output()).varint(number));
+    }
+
     public void resume() {
         LaneRecord.RESUME.start(output());
     }

@@ -36,10 +36,15 @@ public final class FillLimits {
     private final LongArray kept;
 
     public FillLimits(Memory memory) {
+        this(memory, memory.addedIn(Rulebook.V0_6_0));
+    }
+
+    /** @param forLateFills where the part goes that release 0.6.0 added */
+    public FillLimits(Memory memory, Memory forLateFills) {
         limits = memory.newTable(NEXT + 1);
         fills = memory.newTable(AMOUNT + 1);
         sweep = memory.newArray();
-        kept = memory.addedIn(Rulebook.V0_6_0).newArray();
+        kept = forLateFills.newArray();
     }
 
     public int size() {

@@ -123,6 +123,11 @@ public interface LeaderContext {
         return false;
     }
 
+    /** Whether the order log counts a partition as away, and this is the first of those that are not. */
+    default boolean standsIn() {
+        return false;
+    }
+
     /** Why new orders and transfers must be refused for now, or null. Cancels of open orders are still taken. */
     @Nullable
     Reason pressure();

@@ -213,6 +213,11 @@ public final class Rules {
         return reach(Rulebook.V0_8);
     }
 
+    /** While a partition is away, the others have the shards end its expired orders, and trip its makers' limits by value. */
+    public boolean standInForAbsentPartitions() {
+        return reach(Rulebook.V0_8);
+    }
+
     /** A replace that may have been meant for an {@code oco} before its trigger does not move it afterwards. */
     public boolean keepTriggeredOcosInPlace() {
         return reach(Rulebook.V0_8);

@@ -245,6 +245,12 @@ final class RoundRunner implements LeaderContext {
     }
 
     @Override
+    public boolean standsIn() {
+        List<Long> away = round.receipt == null ? List.of() : round.receipt.awayMillis();
+        return away.indexOf(0L) == partition && away.stream().anyMatch(millis -> millis > 0);
+    }
+
+    @Override
     public boolean lacksOrderLog() {
         return round.lacksOrderLog;
     }

@@ -127,6 +127,9 @@ public final class FileDump {
                         case RESUME -> "resume";
                         case END_PAUSE ->
                             "end the pause of pair " + slice.prompt().pair();
+                        case END_EXPIRED -> "end expired orders";
+                        case VALUE_LIMIT, NUMBERED_LIMIT -> slice.valueLimit();
+                        case PROMPT -> slice.prompt();
                         case STRANDED -> "stranded " + slice.stranded();
                         default -> slice.pair();
                     });

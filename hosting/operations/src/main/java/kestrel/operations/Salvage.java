@@ -37,7 +37,6 @@ import kestrel.pipeline.stream.LaneCursors;
 import kestrel.protocol.Decoder;
 import kestrel.protocol.Encoder;
 import kestrel.protocol.Key;
-import kestrel.protocol.LaneRecord;
 import kestrel.protocol.Listing;
 import kestrel.protocol.SliceReader;
 import kestrel.protocol.Split;
@@ -423,8 +422,7 @@ public final class Salvage {
             return false;
         }
         while (reader.hasNext()) {
-            LaneRecord kind = reader.next();
-            if (kind != LaneRecord.RESUME && kind != LaneRecord.STRANDED && kind != LaneRecord.END_PAUSE) {
+            if (reader.next().isAwaited()) {
                 return true;
             }
         }

@@ -10,11 +10,14 @@ import kestrel.protocol.OrderField;
 import kestrel.protocol.Pair;
 import kestrel.protocol.Request;
 import kestrel.protocol.ResultWriter;
+import kestrel.protocol.Rulebook;
 import kestrel.protocol.Trade;
 import kestrel.protocol.ValueLimit;
 import kestrel.state.FillLimits;
+import kestrel.state.LongArray;
 import kestrel.state.Memory;
 import kestrel.state.PairRegistry;
+import kestrel.state.RecordTable;
 import kestrel.state.Rules;
 
 /**
@@ -35,6 +38,11 @@ final class MakerProtection {
     /** In units, by quote asset. */
     private final FillLimits byValue;
 
+    /** By account and asset, the number of the limit's setting. See {@link kestrel.protocol.LaneRecord#NUMBERED_LIMIT}. */
+    private final RecordTable numbers;
+
+    private final LongArray lastNumber;
+
     /** The pulls that have yet to be logged. One that has ended no level has yet to be made, too. */
     private final ArrayDeque<byte[]> unreported = new ArrayDeque<>();
 
@@ -50,6 +58,8 @@ final class MakerProtection {
         this.results = results;
         byPair = new FillLimits(memory);
         byValue = new FillLimits(memory);
+        numbers = memory.addedIn(Rulebook.V0_8).newTable(1);
+        lastNumber = memory.addedIn(Rulebook.V0_8).newArray();
     }
 
     /** One by value has come ahead of its request, to every shard. */
@@ -71,14 +81,38 @@ final class MakerProtection {
         return byValue.size() > 0;
     }
 
-    /** Returns false if the entry is full first. The same call is then the first thing in the next. */
+    /** Answers it. Returns false if the entry is full first. The same call is then the first thing in the next. */
     boolean take(ValueLimit limit) {
         if (!limit.trips()) {
             byValue.set(limit.account(), limit.asset(), limit.units(), limit.windowMillis());
-        } else if (byValue.trip(limit.account(), limit.asset())) {
+        }
+        boolean isDone = limit.trips() ? trip(limit) : reportPulls();
+        if (isDone) {
+            results.answer(limit, limit.trips() || !rules.standInForAbsentPartitions() ? 0 : number(limit));
+        }
+        return isDone;
+    }
+
+    /** For a trip from another partition than the account's, which may come after the limit has been set again. Returns as {@link #take} does. */
+    boolean tripIfStillSet(ValueLimit trip, long number) {
+        return numbers.get(numbers.find(trip.account(), trip.asset()), 0) != number || trip(trip);
+    }
+
+    private boolean trip(ValueLimit limit) {
+        if (byValue.trip(limit.account(), limit.asset())) {
             pullOthers(limit.account(), limit.asset(), Request.ALL_PAIRS);
         }
         return reportPulls();
+    }
+
+    private long number(ValueLimit setting) {
+        long number = lastNumber.add(0, 1);
+        int row = numbers.findOrInsert(setting.account(), setting.asset());
+        numbers.set(row, 0, number);
+        if (setting.units() == 0) {
+            numbers.remove(row);
+        }
+        return number;
     }
 
     boolean hasTripped(long account, Pair pair) {

@@ -408,10 +408,14 @@ public final class MatchingMachine implements DerivedMachine {
             }
             case VALUE_LIMIT -> {
                 saltIfEmpty();
-                if (budget.isSpent() || !protection.take(slice.valueLimit())) {
-                    return false;
-                }
-                results.answer(slice.valueLimit());
+                return !budget.isSpent() && protection.take(slice.valueLimit());
+            }
+            case NUMBERED_LIMIT -> {
+                return !budget.isSpent() && protection.tripIfStillSet(slice.valueLimit(), slice.limitNumber());
+            }
+            case END_EXPIRED -> {
+                // Another comes in a moment, so no request waits for the rest.
+                var _ = expiries.endDue();
             }
             case END_PAUSE -> {
                 return !budget.isSpent() && auctions.take(slice.prompt());

@@ -2,6 +2,7 @@ package kestrel.matching;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import kestrel.protocol.Action;
 import kestrel.protocol.Decoder;
@@ -113,6 +114,12 @@ final class Desk {
     List<String> prompt(boolean endsPause, long reference) {
         Encoder slice = new Encoder();
         new SliceWriter(slice).prompt(new Prompt(PAIR, endsPause, reference));
+        return apply(slice);
+    }
+
+    List<String> take(Consumer<SliceWriter> records) {
+        Encoder slice = new Encoder();
+        records.accept(new SliceWriter(slice));
         return apply(slice);
     }
 

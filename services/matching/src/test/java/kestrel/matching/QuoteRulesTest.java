@@ -14,6 +14,7 @@ import kestrel.protocol.Request;
 import kestrel.protocol.RequestOptions;
 import kestrel.protocol.SelfTrade;
 import kestrel.protocol.TimeInForce;
+import kestrel.protocol.ValueLimit;
 import org.junit.jupiter.api.Test;
 
 class QuoteRulesTest {
@@ -23,6 +24,18 @@ class QuoteRulesTest {
     private static final Pair TERMS = new Pair(Desk.PAIR, "A-B", 0, 1, 1, 1, 0, 0, 1000, 0);
 
     private final Desk desk = new Desk(TERMS);
+
+    @Test
+    void anotherPartitionsTripHoldsOnlyForTheSettingThatItCounted() {
+        Desk shard = new Desk();
+        ValueLimit limit = new ValueLimit(1, 1, false, 500, 1000);
+        shard.take(slice -> slice.valueLimit(limit, 0));
+        shard.take(slice -> slice.valueLimit(limit, 0));
+        shard.quote(1, Ladder.builder().bid(10, 1), 10, 0);
+
+        assertThat(shard.take(slice -> slice.tripForOwner(1, 1, 1))).isEmpty();
+        assertThat(shard.take(slice -> slice.tripForOwner(1, 1, 2))).singleElement().asString().startsWith("value_trip");
+    }
 
     @Test
     void aLevelKeepsItsPlaceAndNameAtTheSamePriceWithNoMoreQuantity() {

@@ -204,6 +204,7 @@ final class ReferenceShard {
 
     private long nowMicros;
     private boolean tripped;
+    private long limitsSet;
 
     /** Oldest first. */
     private final List<Order> resting = new ArrayList<>();
@@ -1093,7 +1094,7 @@ final class ReferenceShard {
             pullOthers(limit.account(), Request.ALL_PAIRS);
         }
         reportPulls();
-        out.answer(limit);
+        out.answer(limit, limit.trips() ? 0 : ++limitsSet);
     }
 
     private void guard(Order level, Trade trade, boolean atOnce) {

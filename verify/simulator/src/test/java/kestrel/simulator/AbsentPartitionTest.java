@@ -12,6 +12,8 @@ import kestrel.pipeline.spec.Role;
 import kestrel.pipeline.spec.ServiceNames;
 import kestrel.pipeline.stream.StreamSpec;
 import kestrel.protocol.Breaker;
+import kestrel.protocol.Ladder;
+import kestrel.protocol.Outcome;
 import kestrel.protocol.PairState;
 import kestrel.protocol.Protection;
 import kestrel.protocol.Request;
@@ -112,6 +114,41 @@ class AbsentPartitionTest extends FixScene {
 
         assertThat(bought(read(client -> client.balances(2)).resultNow())).isEqualTo(1);
         assertThat(cluster.isLive()).isFalse();
+    }
+
+    @Test
+    void itsOrderExpiresOnAQuietShard() {
+        long expiresAt = world.trueWallMicros() + 4_000_000;
+        List<Long> lateMicros = new ArrayList<>();
+        world.host("owner")
+                .start(platform -> new Client(
+                        platform, cluster.blueprint.clientOptions(0).accounts(Accounts.range(BOB, BOB)), report -> {
+                            if (report.outcome == Outcome.EXPIRED) {
+                                lateMicros.add(report.timeMicros - expiresAt);
+                            }
+                        }));
+        run(200);
+        fromDesk(new Request().limit(BOB, 44, 1, Side.BUY, TimeInForce.GTC, 9, 1).withExpiry(expiresAt));
+        stopPartition();
+        run(2100);
+
+        assertThat(lateMicros).singleElement().matches(micros -> micros >= 0 && micros <= 20_000);
+    }
+
+    @Test
+    void itsMakersLimitByValueHoldsAcrossShards() {
+        fromDesk(new Request().protectByValue(BOB, 50, 0, 50, 60_000));
+        for (int pair = 0; pair < 2; pair++) {
+            fromDesk(new Request().quote(BOB, 51, pair, Ladder.builder().ask(20, 4).build()));
+        }
+        ScriptedFirm taker = firm("TAKER").logOn(0, "|9002=4");
+        stopPartition();
+
+        taker.send(buy("first", 4, 2, 20)).expectOnly("150=0", "150=F|39=2");
+        taker.send(onB(buy("second", 4, 1, 20))).expectOnly("150=0", "150=F|39=2");
+        run(100);
+        taker.send(buy("third", 4, 1, 20)).expectOnly("150=0");
+        taker.send(onB(buy("fourth", 4, 1, 20))).expectOnly("150=0");
     }
 
     @Test

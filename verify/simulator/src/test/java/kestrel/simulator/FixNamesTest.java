@@ -90,7 +90,7 @@ class FixNamesTest extends FixScene {
 
     @Test
     void aCancelRejectSaysWhatTheOrderIsAlsoAfterAMove() {
-        ann.send(buy("a", 1, 10, 10)).send(replace("b", "a", 1, "10.5")).expectOnly("35=9|39=A", "150=0");
+        ann.send(buy("a", 1, 10, 10)).send(replace("b", "a", 1, "0")).expectOnly("35=9|39=A", "150=0");
         bobSells(10, 10);
         ann.expectOnly("150=F|39=2");
         ann.logOn(1, "").sync();

@@ -1,5 +1,7 @@
 package kestrel.simulator;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.time.Duration;
 import kestrel.pipeline.spec.Role;
 import kestrel.protocol.operate.RelistPair;
@@ -19,7 +21,12 @@ class FixRelistTest extends FixScene {
         run(120);
         world.network().healAll();
 
-        ann.expectOnly("150=8|11=finer|58=not_ready*", "150=8|11=either|58=not_ready*");
+        run(1000);
+        assertThat(ann.settle())
+                .filteredOn(message -> "8".equals(message.get(35)))
+                .extracting(message -> message.get(58))
+                .hasSize(2)
+                .allMatch(text -> text.startsWith("not_ready"));
         ann.send(buy("finer", 1, 1, 2)).send(buy("either", 1, 1, 4)).expectOnly("150=0", "150=0");
     }
 }

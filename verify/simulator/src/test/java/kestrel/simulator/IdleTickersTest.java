@@ -35,12 +35,15 @@ class IdleTickersTest extends FixScene {
         List<Long> micros = new ArrayList<>();
         Encoder question = MarketQuery.tickers(List.of()).message(0);
         String twin = machines(Role.SETTLEMENT).getFirst().name();
+        // The first call only opens the link.
+        for (int left = 5; left > 0 && micros.isEmpty(); left--) {
         cluster.watcher.post(() -> cluster.inspector.call(twin, MessageType.ASK_MARKET, question, answer -> {
             if (answer != null && answer.code(Historian.Answer.values()) == Historian.Answer.FOUND) {
                 micros.add(Stamp.micros(MarketPage.read(answer).asOfStamp()));
             }
         }));
-        await(() -> !micros.isEmpty());
+        run(300);
+        }
         return micros.getFirst();
     }
 }

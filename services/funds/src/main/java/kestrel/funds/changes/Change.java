@@ -190,7 +190,13 @@ public enum Change {
     /** The ring's oldest page. */
     RING_PAGE_DROPPED(0),
     /** As {@link #TRANSFER_FAILED}, and then the row's account. The witness is to be told of it. */
-    TRANSFER_FAILED_ON_RECORD(3);
+    TRANSFER_FAILED_ON_RECORD(3),
+    /** The number of a setting, and its {@link kestrel.protocol.ValueLimit}, as the first shard answered it. */
+    NUMBERED_LIMIT_SET(6),
+    /** A shard, and the number of the setting that it has answered. */
+    NUMBERED_LIMIT_ANSWERED(2),
+    /** As {@link #VALUE_COUNTED_IN_ANY_ORDER}, for another partition's account. */
+    OTHERS_VALUE_COUNTED(5);
 
     /** Of the body, the snapshot and the layout of the tables, which slots depend on. */
     public static final int FORMAT_VERSION = 1;

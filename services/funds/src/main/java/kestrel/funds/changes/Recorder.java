@@ -112,6 +112,10 @@ public final class Recorder {
         slices.of(pair.shard()).endPause(pair.id());
     }
 
+    public void endExpired(int shard) {
+        slices.of(shard).endExpired();
+    }
+
     public void resume(int shard) {
         slices.of(shard).resume();
     }
@@ -488,14 +492,33 @@ public final class Recorder {
 
     /** Returns whether it trips the account's limit. */
     public boolean countValue(long account, int asset, long units, long micros, long heardMicros) {
-        Change.VALUE_COUNTED_IN_ANY_ORDER
+        boolean isOwn = state.owns(account);
+        (isOwn ? Change.VALUE_COUNTED_IN_ANY_ORDER : Change.OTHERS_VALUE_COUNTED)
                 .start(body)
                 .varint(account)
                 .varint(asset)
                 .varint(units)
                 .varint(micros)
                 .varint(heardMicros);
-        return state.quotes.values.sums.countInAnyOrder(account, asset, units, micros, heardMicros);
+        return (isOwn ? state.quotes.values.sums : state.quotes.othersValues.sums)
+                .countInAnyOrder(account, asset, units, micros, heardMicros);
+    }
+
+    public void noteNumberedLimit(int shard, long number, ValueLimit limit) {
+        if (state.quotes.othersValues.isNew(number)) {
+            limit.write(Change.NUMBERED_LIMIT_SET.start(body).varint(number));
+            state.quotes.othersValues.set(number, limit);
+        }
+        Change.NUMBERED_LIMIT_ANSWERED.start(body).varint(shard).varint(number);
+        state.quotes.othersValues.onAnswered(shard, number);
+    }
+
+    /** For another partition's account. */
+    public void tripForOwner(long account, int asset) {
+        long number = state.quotes.othersValues.numberOf(account, asset);
+        for (int shard = 0; shard < state.listing().shards(); shard++) {
+            slices.of(shard).tripForOwner(account, asset, number);
+        }
     }
 
     /** Returns the change, which lasts until the next call. */

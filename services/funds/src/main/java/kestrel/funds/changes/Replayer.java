@@ -165,8 +165,11 @@ public final class Replayer {
             case RESERVE_USED -> state.orders.useReserve(count());
             case FILLED -> state.orderChanges.fill(count(), number(), number(), number());
             case LEVEL_FILLED -> state.quotes.fill(count(), code(SIDES), number(), number(), number(), number());
-            case VALUE_LIMIT_SENT ->
-                state.quotes.onSent(new ValueLimit(number(), count(), number() != 0, number(), number()));
+            case VALUE_LIMIT_SENT -> state.quotes.onSent(valueLimit());
+            case NUMBERED_LIMIT_SET -> state.quotes.othersValues.set(number(), valueLimit());
+            case NUMBERED_LIMIT_ANSWERED -> state.quotes.othersValues.onAnswered(count(), number());
+            case OTHERS_VALUE_COUNTED ->
+                state.quotes.othersValues.sums.countInAnyOrder(number(), number(), number(), number(), number());
             case VALUE_LIMIT_ANSWERED -> state.quotes.values.onSettingAnswered(number(), count(), count());
             case VALUE_LIMIT_CHARGED -> state.quotes.values.charge(number(), count(), number());
             case VALUE_COUNTED -> state.quotes.values.sums.count(number(), number(), number(), number());
@@ -308,6 +311,10 @@ public final class Replayer {
         for (int i = 0; i < count; i++) {
             state.sessions.remember(session, firstNumber + i, Sessions.denied(reason));
         }
+    }
+
+    private ValueLimit valueLimit() {
+        return new ValueLimit(number(), count(), number() != 0, number(), number());
     }
 
     private long number() {

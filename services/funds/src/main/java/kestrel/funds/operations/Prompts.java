@@ -1,6 +1,7 @@
 package kestrel.funds.operations;
 
 import java.util.BitSet;
+import java.util.stream.IntStream;
 import kestrel.funds.FundsState;
 import kestrel.funds.changes.Recorder;
 import kestrel.protocol.Listing;
@@ -19,10 +20,13 @@ import org.agrona.collections.Long2LongHashMap;
 /**
  * Sends a {@link Prompt} whenever a pair's book is not in the phase where it belongs, as when a pause has run out. That follows
  * from replicated state, so a new leader goes on by itself. A prompt that comes twice does nothing. Only partition 0 sends any,
- * but another ends a pause that is overdue, since partition 0 may be away.
+ * but another ends a pause that is overdue, since partition 0 may be away. While any partition is away, and so cannot remove its expired
+ * orders, one other keeps asking the shards to.
  */
 public final class Prompts {
     private static final long LOOK_NANOS = 1_000_000;
+
+    private static final long EXPIRY_GAP_NANOS = 10_000_000;
 
     /** Longer than partition 0 takes to fail over. */
     private static final long OVERDUE_MICROS = 1_000_000;
@@ -42,6 +46,7 @@ public final class Prompts {
 
     private long watchedVersion = -1;
     private long nextLookNanos = Long.MIN_VALUE;
+    private long nextExpiryNanos = Long.MIN_VALUE;
 
     public Prompts(FundsState state, LeaderContext context, Recorder recorder) {
         this.state = state;
@@ -103,6 +108,10 @@ public final class Prompts {
             watchedVersion = venue.version();
             watched.set(0, venue.listing().pairs().size());
         }
+        if (nowNanos >= nextExpiryNanos) {
+            nextExpiryNanos = nowNanos + EXPIRY_GAP_NANOS;
+            endExpiredForAbsent();
+        }
         long nowMicros = nowMicros();
         // A shard may report on a pair before this partition has heard that it is listed.
         for (int id = watched.nextSetBit(0); state.isListed(id); id = watched.nextSetBit(id + 1)) {
@@ -113,6 +122,14 @@ public final class Prompts {
                 send(new Prompt(id, false, 0));
             }
             watched.set(id, isInAuction(pair));
+        }
+    }
+
+    private void endExpiredForAbsent() {
+        if (context.standsIn() && !context.lacksOrderLog() && state.rules.standInForAbsentPartitions()) {
+            IntStream.range(0, state.listing().shards())
+                    .filter(context::isShardLive)
+                    .forEach(recorder::endExpired);
         }
     }
 

@@ -41,6 +41,7 @@ public final class QuoteState {
     final Quoters quoters;
     public final Ladders ladders;
     public final ValueLimits values;
+    public final OthersValueLimits othersValues;
 
     private final FundsState state;
     /** The quotes with levels that each shard has yet to answer. */
@@ -56,6 +57,7 @@ public final class QuoteState {
         ladders = new Ladders(memory);
         inFlight = memory.newArray();
         values = new ValueLimits(memory, state.lanes);
+        othersValues = new OthersValueLimits(memory);
         mayHaveTripped = memory.addedIn(Rulebook.V0_6_0).newArray();
     }
 

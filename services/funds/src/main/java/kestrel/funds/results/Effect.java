@@ -20,6 +20,10 @@ public final class Effect {
         LADDER,
         /** An account and an asset, whose limit the shard has set. */
         VALUE_LIMIT,
+        /** The asset, the account, and the setting's number as the id, and its units; then its window. For any partition's account. */
+        NUMBERED_LIMIT,
+        /** The quote asset, another partition's account, and the time of its level's fill as the id, and that fill's value. */
+        OTHERS_LEVEL_FILL,
         /** An order, and as units its {@link kestrel.protocol.Conditions#trigger}, or zero once it is triggered; then the limit with which it enters. */
         STOP_PRICE,
         /** An asset and units, of another partition's account's fee. */

@@ -272,7 +272,11 @@ public final class EffectWriter implements FeedbackReducer {
     }
 
     private void onFill(long account, long clientOrderId, Side side, long fee, long stamp) {
-        if (owns(account) && (side == results.request.side ? results.trade.takerIsLevel : results.trade.makerIsLevel)) {
+        boolean isLevel = side == results.request.side ? results.trade.takerIsLevel : results.trade.makerIsLevel;
+        if (isLevel && !owns(account)) {
+            onOthersLevelFill(account, stamp);
+        }
+        if (isLevel && owns(account)) {
             onLevelFill(account, side, fee, stamp);
         } else if (owns(account)) {
             int seat = side == results.request.side ? Effect.TAKER : Effect.MAKER;
@@ -303,7 +307,20 @@ public final class EffectWriter implements FeedbackReducer {
         if (!limit.trips() && owns(limit.account())) {
             write(Kind.VALUE_LIMIT, limit.asset(), limit.account(), 0, 0);
         }
+        if (results.limitNumber != 0) {
+            int effect = write(Kind.NUMBERED_LIMIT, limit.asset(), limit.account(), results.limitNumber, limit.units());
+            Effect.endTail(out.i64(limit.windowMillis()), effect);
+        }
         return count(limit.account());
+    }
+
+    /** A shard may report on a pair before this partition has heard that it is listed. */
+    private void onOthersLevelFill(long account, long stamp) {
+        if (results.request.pair < listing.pairs().size()) {
+            Trade trade = results.trade;
+            long units = pair().cost(trade.price, trade.quantity);
+            write(Kind.OTHERS_LEVEL_FILL, pair().quote(), account, trade.timeMicros(stamp), units);
+        }
     }
 
     private void onLevelFill(long account, Side side, long fee, long stamp) {

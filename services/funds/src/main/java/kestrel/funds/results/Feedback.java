@@ -100,6 +100,8 @@ public final class Feedback {
                     RECEIPT_END,
                     LADDER,
                     VALUE_LIMIT,
+                    NUMBERED_LIMIT,
+                    OTHERS_LEVEL_FILL,
                     FEE,
                     REBATE,
                     VISITS,
@@ -122,6 +124,8 @@ public final class Feedback {
             case LEVEL_FILL -> fillLevel(effect.tail(tail));
             case LADDER -> onChanged(recorder.changeLadder(effect.tail(tail)));
             case VALUE_LIMIT -> recorder.answerValueLimit(effect.account(), effect.subject(), effect.lane());
+            case NUMBERED_LIMIT -> noteNumberedLimit(effect.tail(tail).i64());
+            case OTHERS_LEVEL_FILL -> countForOwner(effect.account(), effect.subject(), effect.id());
             case FEE -> recorder.collectFee(effect.lane(), effect.subject(), effect.units());
             case REBATE -> recorder.moveRebate(effect.lane(), effect.account(), effect.subject(), effect.units());
             case RELEASE -> recorder.release(order(), effect.units());
@@ -179,6 +183,22 @@ public final class Feedback {
                 && recorder.countValue(
                         effect.account(), pair.quote(), pair.cost(price, lots), micros, heardMicros(micros))) {
             recorder.send(ValueLimit.trip(effect.account(), pair.quote()));
+        }
+    }
+
+    private void noteNumberedLimit(long windowMillis) {
+        // The shard may have had the rules from another partition first.
+        if (state.rules.standInForAbsentPartitions()) {
+            ValueLimit limit = new ValueLimit(effect.account(), effect.subject(), false, effect.units(), windowMillis);
+            recorder.noteNumberedLimit(effect.lane(), effect.id(), limit);
+        }
+    }
+
+    /** It trips the limit whether the owner is away or not, since an absence is known only after a second. */
+    private void countForOwner(long account, int asset, long micros) {
+        if (state.quotes.othersValues.watches(account, asset, effect.lane())
+                && recorder.countValue(account, asset, effect.units(), micros, heardMicros(micros))) {
+            recorder.tripForOwner(account, asset);
         }
     }
 

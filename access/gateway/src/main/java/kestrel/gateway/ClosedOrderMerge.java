@@ -36,7 +36,7 @@ final class ClosedOrderMerge {
 
     /** {@code done} gets null, perhaps more than once, if a shard cannot answer. */
     ClosedOrderMerge(
-            Backend backend, AccountCall.ReadClosedOrders call, long throughStamp, Consumer<@Nullable Reply> done) {
+            Backend backend, String keyId, AccountCall.ReadClosedOrders call, long throughStamp, Consumer<@Nullable Reply> done) {
         this.backend = backend;
         this.call = call;
         this.done = done;
@@ -58,7 +58,7 @@ final class ClosedOrderMerge {
                                 each.getValue(),
                                 count,
                                 call.from().stamp(),
-                                throughStamp + 1)))
+                                throughStamp + 1).forKey(keyId)))
                 .toList();
     }
 

@@ -17,7 +17,7 @@ import kestrel.protocol.funds.FillsMark;
 import kestrel.protocol.funds.Reply;
 import org.jspecify.annotations.Nullable;
 
-/** Answers calls for an account's fills and closed orders, once funds has allowed them. It fails a call retryably rather than cut it short. */
+/** Answers calls for an account's fills and closed orders, once funds has allowed them. A page that ends early says where to go on. */
 final class FillSearches {
     /** They share one worker of settlement's with the gaps. */
     private static final int MAX_RUNNING = 8;
@@ -25,7 +25,7 @@ final class FillSearches {
     private static final int MAX_FOR_ONE_KEY = 2;
     private static final int TWINS = 2;
     private static final int MAX_WAITING = 1 << 14;
-    private static final long PATIENCE_NANOS = 5_000_000_000L;
+    private static final long PATIENCE_NANOS = Search.ACCOUNT_PATIENCE_NANOS;
 
     private final class Asked {
         final String keyId;
@@ -124,7 +124,7 @@ final class FillSearches {
         running.add(search);
         search.deadlineNanos = nowNanos + PATIENCE_NANOS;
         if (search.call instanceof AccountCall.ReadClosedOrders read) {
-            new ClosedOrderMerge(backend, read, search.throughStamp, reply -> end(search, reply)).start();
+            new ClosedOrderMerge(backend, search.keyId, read, search.throughStamp, reply -> end(search, reply)).start();
         } else {
             search.twin = firstTwin;
             searchLedger(search, (AccountCall.ReadFills) search.call, TWINS);
@@ -139,7 +139,7 @@ final class FillSearches {
                         call.limit() + 1,
                         call.from().stamp(),
                         call.from().skipped(),
-                        search.throughStamp + 1),
+                        search.throughStamp + 1).forKey(search.keyId),
                 search.twin,
                 page -> {
                     if (page != null) {
@@ -182,13 +182,14 @@ final class FillSearches {
 
     private static AccountReply.Fills fills(AccountCall.ReadFills call, Page page) {
         List<Fill> rows = page.fillsOf(call.account());
-        if (rows.size() <= call.limit()) {
+        boolean isFull = rows.size() > call.limit();
+        if (!isFull && page.next() == Page.END) {
             return new AccountReply.Fills(call.callId(), rows, null);
         }
-        long stamp = page.entries().getLast().stamp();
-        long given =
-                page.entries().stream().filter(entry -> entry.stamp() == stamp).count() - 1;
+        long stamp = isFull ? page.entries().getLast().stamp() : page.next();
+        long given = page.entries().stream().filter(entry -> entry.stamp() == stamp).count() - (isFull ? 1 : 0);
         int skipped = (int) given + (stamp == call.from().stamp() ? call.from().skipped() : 0);
-        return new AccountReply.Fills(call.callId(), rows.subList(0, call.limit()), new FillsMark(stamp, skipped));
+        return new AccountReply.Fills(
+                call.callId(), isFull ? rows.subList(0, call.limit()) : rows, new FillsMark(stamp, skipped));
     }
 }

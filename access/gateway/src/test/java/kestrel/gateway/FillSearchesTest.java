@@ -69,6 +69,13 @@ class FillSearchesTest {
         assertThat(replies.getLast()).isInstanceOf(AccountReply.Fills.class);
     }
 
+    @Test
+    void aPageThatEndedEarlySaysWhereToGoOn() {
+        backend.heldSearches.removeFirst().accept(new Page(List.of(), Map.of(), 77, 77, Set.of()));
+
+        assertThat(replies).containsExactly(new AccountReply.Fills(1, List.of(), new FillsMark(77, 0)));
+    }
+
     private void answerAll() {
         while (!backend.heldSearches.isEmpty()) {
             backend.heldSearches.removeFirst().accept(EMPTY);

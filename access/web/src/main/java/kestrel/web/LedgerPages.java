@@ -66,7 +66,7 @@ final class LedgerPages {
             throw HttpError.of(Reason.FORBIDDEN, "the key does not have account " + account);
         }
         SignedCursor from = bookmark(fields, Field.PAGE, markets);
-        Search search = from.resume(Search.of(Search.Topic.ACCOUNT, account, 0));
+        Search search = from.resume(Search.of(Search.Topic.ACCOUNT, account, 0).forKey(key.id()));
         return search(new Places(Kind.CURRENT, account, account, markets), key, () -> ledger.currentPage(search))
                 .thenApply(page -> Calls.fills(
                         account,
@@ -110,7 +110,7 @@ final class LedgerPages {
     }
 
     CompletableFuture<MarketPage> market(Key key, MarketQuery query) {
-        return search(new Places(Kind.MARKET), key.id(), () -> ledger.marketPage(query));
+        return search(new Places(Kind.MARKET), key.id(), () -> ledger.marketPage(query.forKey(key.id())));
     }
 
     /** For all the gateway's streams, which share one of each kind. */

@@ -32,7 +32,7 @@ final class PostTrade implements Calls.Body {
     }
 
     static Search search(Key key, SignedCursor from) {
-        return from.resume(Search.feedOf(Accounts.range(key.firstAccount(), key.lastAccount())));
+        return from.resume(Search.postTrade(Accounts.range(key.firstAccount(), key.lastAccount())).forKey(key.id()));
     }
 
     boolean isEmpty() {

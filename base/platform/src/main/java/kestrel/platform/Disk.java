@@ -67,6 +67,17 @@ public interface Disk {
         return true;
     }
 
+    /** How many reads are worth making together, since each mostly waits. */
+    default int readsAtOnce() {
+        return 1;
+    }
+
+    /**
+     * Runs tasks that read from this disk, up to {@link #readsAtOnce} together and on other threads, and waits for all. What one throws
+     * is lost, so the caller must then do that task itself.
+     */
+    default void tryAtOnce(List<Runnable> tasks) {}
+
     /** Whether storage is known to be mounted for it, so that it is not the bare mount point. */
     default boolean isMounted() {
         return false;

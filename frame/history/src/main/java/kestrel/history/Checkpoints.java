@@ -198,9 +198,11 @@ public final class Checkpoints {
             return new Page(List.of(), Map.of(), true, 0);
         }
         try (DiskFile file = shard.disk().open(shard.numbered(earlier.getLast(), SUFFIX))) {
-            byte[] piece = new byte[PIECE_BYTES];
-            int length = file.read(search.position(), piece, 0, piece.length);
-            Page.Found found = new Page.Found(Stamp.at(earlier.getLast()), new Encoder(0).raw(piece, 0, length));
+            Encoder piece = LargeBuffers.take(PIECE_BYTES);
+            piece.reserve(PIECE_BYTES);
+            int length = file.read(search.position(), piece.array(), 0, PIECE_BYTES);
+            piece.rewind(length);
+            Page.Found found = new Page.Found(Stamp.at(earlier.getLast()), piece);
             long end = search.position() + length;
             return new Page(List.of(found), Map.of(), end >= file.size(), end);
         }

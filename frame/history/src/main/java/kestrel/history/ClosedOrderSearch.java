@@ -21,9 +21,11 @@ import org.jspecify.annotations.Nullable;
  * Finds an account's latest closed orders, going back through a shard's log. The end of a plain order does not repeat its terms, so the
  * search goes on to the order's event before.
  */
-final class ClosedOrderSearch {
+final class ClosedOrderSearch implements PageSearch {
     /** After so much, an order is listed without the terms that have not been found. */
     private static final long MAX_BYTES_FOR_TERMS = 512 << 20;
+
+    private static final ThreadLocal<Longs> POSITIONS = ThreadLocal.withInitial(Longs::new);
 
     /** @param replace one that ended the order by moving it, as into a self-trade */
     private record Closed(
@@ -34,7 +36,11 @@ final class ClosedOrderSearch {
     private final OrderIndex index;
     private final SkippedRanges lacks;
     private final OrderEvents events = new OrderEvents();
-    private final Longs positions = new Longs();
+    private final OrderSkips wanted;
+    private final Frontier<OrderSkips.Part> skips;
+    /** Of the log's first file. */
+    private final long first;
+
     private final List<Closed> found = new ArrayList<>();
     private final Map<Long, OrderEvent> withoutTerms = new HashMap<>();
     /** Every order that closed from this stamp on has been found. */
@@ -50,54 +56,76 @@ final class ClosedOrderSearch {
 
     private long readBytes;
 
+    /** It has gone through all from here on. */
+    private long position;
+
     ClosedOrderSearch(Search search, LogFiles log, OrderIndex index, SkippedRanges lacks) {
         this.search = search;
         this.log = log;
         this.index = index;
         this.lacks = lacks;
+        position = log.end();
+        first = log.fileFrom(0).orElse(position);
+        wanted = OrderSkips.backwards(
+                log, index, search.owner(), search.fromStamp() >= search.toStamp() ? Long.MAX_VALUE : search.fromStamp());
+        skips = wanted.from(first);
     }
 
-    Page run() {
-        NavigableSet<Long> starts = log.stretches(index.segmentBytes());
-        long newest = search.fromStamp() >= search.toStamp() ? log.end() : log.seek(0, search.fromStamp());
-        // A file that cannot be read leads the seeking to stop early.
-        for (long later : starts.tailSet(newest, false)) {
-            if (stampAt(later).orElse(0) > search.fromStamp()) {
-                break;
+    @Override
+    public boolean advance(boolean isDue) {
+        if (isFull && (withoutTerms.isEmpty() || readBytes > MAX_BYTES_FOR_TERMS)) {
+            return false;
+        }
+        if (position <= first) {
+            if (first > 0) {
+                passOver(0, log.end());
             }
-            newest = later;
+            return false;
         }
-        for (long start : starts.headSet(newest, true).descendingSet()) {
-            if (isFull && (withoutTerms.isEmpty() || readBytes > MAX_BYTES_FOR_TERMS)) {
-                return page();
-            }
-            searchBack(start, Objects.requireNonNullElse(starts.higher(start), log.end()));
+        OrderSkips.Part next = skips.first();
+        if (next instanceof OrderSkips.Skip skip && position <= skip.to()) {
+            position = Math.min(position, skip.from());
+            skips.dropFirst();
+        } else if (isFull || !(isDue || readBytes >= Page.MAX_READ_BYTES) || !endPageHere()) {
+            goBack(next);
         }
-        if ((!isFull || !withoutTerms.isEmpty()) && log.end() > 0 && !starts.contains(0L)) {
-            passOver(0, log.end());
+        if (isFull) {
+            wanted.narrowTo(withoutTerms.keySet().stream().mapToLong(Long::longValue));
         }
-        return page();
+        return true;
     }
 
-    private long passOver(long position, long end) {
-        lacks.add(position, log);
-        long next = log.fileAfter(position).orElse(end);
-        gaps.add(position);
+    private void goBack(OrderSkips.@Nullable Part next) {
+        long start = Math.max(first, log.fileBefore(position).orElse(first));
+        if (next instanceof OrderSkips.Closed closed && start < (closed.first() + closed.count()) * index.segmentBytes()) {
+            skips.openSeveral();
+            readBytes += ResultSearch.LOOK_UP_BYTES;
+            return;
+        }
+        start = next instanceof OrderSkips.Skip skip ? Math.max(start, skip.to()) : start;
+        searchBack(start, position);
+        position = start;
+    }
+
+    /** Not before it has got past the stamp that it began at, or the next page would begin there again. */
+    private boolean endPageHere() {
+        OptionalLong stamp = position < log.end() ? log.stampAt(position) : OptionalLong.empty();
+        stamp.ifPresent(reached -> endPageAt(reached, reached <= search.fromStamp()));
+        return isFull;
+    }
+
+    private long passOver(long from, long end) {
+        lacks.add(from, log);
+        long next = log.fileAfter(from).orElse(end);
+        gaps.add(from);
         if (!isFull) {
-            gapEnd = Math.max(gapEnd, stampAt(next).orElse(search.toStamp()));
+            gapEnd = Math.max(gapEnd, log.stampAt(next).orElse(search.toStamp()));
         }
         return next;
     }
 
-    private OptionalLong stampAt(long position) {
-        try {
-            return OptionalLong.of(log.at(position, LedgerSearch.PROBE_BYTES).stamp());
-        } catch (LogFiles.Unreadable _) {
-            return OptionalLong.empty();
-        }
-    }
-
-    private Page page() {
+    @Override
+    public Page page() {
         List<Page.Found> entries = new ArrayList<>();
         for (Closed closed : found) {
             OrderEvent done = closed.done;
@@ -125,14 +153,16 @@ final class ClosedOrderSearch {
     }
 
     private void searchBack(long start, long end) {
-        long[] orders = isFull
-                ? withoutTerms.keySet().stream().mapToLong(Long::longValue).toArray()
-                : new long[] {OrderIndex.ANY_ORDER};
-        readBytes += ResultSearch.LOOK_UP_BYTES;
-        findEntries(index.skip(start, new long[] {search.owner()}, orders), end);
+        Longs positions = findEntries(start, end);
         for (int i = positions.size() - 1; i >= 0 && !(isFull && withoutTerms.isEmpty()); i--) {
-            crossGapsAfter(positions.get(i));
-            Entry entry = log.at(positions.get(i), LedgerSearch.PROBE_BYTES);
+            long at = positions.get(i);
+            crossGapsAfter(at);
+            if (!log.hasInMemory(at)) {
+                // One read then brings the entries before it too.
+                long from = positions.get(positions.countWhile(any -> any < at - LogFiles.BULK_BYTES / 2));
+                log.at(from, (int) (at - from) + LedgerSearch.PROBE_BYTES);
+            }
+            Entry entry = log.at(at, LedgerSearch.PROBE_BYTES);
             events.of(
                             entry.stamp(),
                             entry.payload(),
@@ -142,15 +172,12 @@ final class ClosedOrderSearch {
                     .forEach(event -> take(entry.stamp(), event));
             endPageAt(entry.stamp(), found.size() >= search.id());
         }
-        if (readBytes >= Page.MAX_READ_BYTES && lacks.isEmpty()) {
-            endPageAt(log.at(start, LedgerSearch.PROBE_BYTES).stamp(), true);
-        }
     }
 
     /** In what is missing, an order may have been replaced, or its id used again. So earlier events do not give its terms. */
-    private void crossGapsAfter(long position) {
-        if (gaps.higher(position) != null) {
-            gaps.tailSet(position).clear();
+    private void crossGapsAfter(long entry) {
+        if (gaps.higher(entry) != null) {
+            gaps.tailSet(entry).clear();
             withoutTerms.clear();
         }
     }
@@ -162,24 +189,26 @@ final class ClosedOrderSearch {
         }
     }
 
-    private void findEntries(long from, long end) {
+    private Longs findEntries(long from, long end) {
+        Longs positions = POSITIONS.get();
         positions.clear();
         LongPredicate isOwner = account -> account == search.owner();
-        for (long position = from; position < end; ) {
+        for (long at = from; at < end; ) {
             try {
-                Entry entry = log.at(position, LogFiles.BULK_BYTES);
+                Entry entry = log.at(at, at == from ? LedgerSearch.PROBE_BYTES : LogFiles.BULK_BYTES);
                 if (entry.stamp() > search.fromStamp() || entry.stamp() >= search.toStamp()) {
-                    return;
+                    break;
                 }
                 if (events.mayConcern(entry.payload(), isOwner)) {
-                    positions.add(position);
+                    positions.add(at);
                 }
-                readBytes += entry.end() - position;
-                position = entry.end();
+                readBytes += entry.end() - at;
+                at = entry.end();
             } catch (LogFiles.Unreadable _) {
-                position = passOver(position, end);
+                at = passOver(at, end);
             }
         }
+        return positions;
     }
 
     private void take(long stamp, OrderEvent event) {

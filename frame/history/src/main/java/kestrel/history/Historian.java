@@ -4,21 +4,20 @@ import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.Consumer;
-import java.util.stream.Stream;
+import java.util.function.BooleanSupplier;
 import kestrel.log.Archive;
 import kestrel.log.Folder;
 import kestrel.log.Log;
 import kestrel.log.Segments;
-import kestrel.pipeline.ArchiveWatch;
 import kestrel.pipeline.Host;
+import kestrel.pipeline.mesh.Mesh;
 import kestrel.pipeline.mesh.MessageType;
 import kestrel.pipeline.spec.ServiceNames;
 import kestrel.pipeline.spec.Setting;
 import kestrel.pipeline.stream.Source;
 import kestrel.platform.Agent;
-import kestrel.platform.Worker;
 import kestrel.protocol.Decoder;
 import kestrel.protocol.Encoder;
 import kestrel.protocol.MalformedException;
@@ -38,77 +37,48 @@ public final class Historian implements Agent {
     }
 
     private static final String LACKING = "it lacks entries that another copy may have";
-    private static final int MAX_SEARCHES = 256;
     private static final long WAIT_NANOS = 200_000_000;
     private static final long POLL_NANOS = 1_000_000;
-    private static final long INDEX_CHECK_NANOS = 500_000_000;
 
-    private static final class Asked {
-        final String service;
-        final long throughStamp;
-        final Search search;
-        final Consumer<Encoder> answer;
-        final long deadlineNanos;
-        /** Where the log ended once it had passed the stamp. */
-        long end = -1;
-
-        final SkippedRanges lacks = new SkippedRanges();
-
-        Asked(Decoder question, Consumer<Encoder> answer, long deadlineNanos) {
-            service = question.text();
-            throughStamp = question.i64();
-            search = Search.read(question);
-            this.answer = answer;
-            this.deadlineNanos = deadlineNanos;
-        }
-
-        /** An order's history is not left short by a gap, since that is made again from the funds log. */
-        boolean passesOver() {
-            return !lacks.isEmpty() && search.topic() != Search.Topic.ORDER;
-        }
-    }
+    /** So many end a page, however quick they are. */
+    private static final int STEPS_PER_PAGE = 4096;
 
     private final Host host;
     private final Archive archive;
     private final LedgerIndex index;
-    private final MarketIndex marketIndex;
+    private final LedgerIndexer ledgerIndexer;
     private final MarketHistorian market;
     private final Checkpoints checkpoints;
     private final Folder indexFolder;
     private final OrderIndexer orderIndexer;
     private final Map<String, ShardRecord> records = new ConcurrentHashMap<>();
+    /** For their log to reach its files. */
     private final List<Asked> waiting = new ArrayList<>();
-    private final List<Asked> running = new ArrayList<>();
+
     private final FailedReads failedReads = new FailedReads();
-    // Each belongs to one worker.
-    private final LogFiles indexed = new LogFiles().telling(failedReads.of(ServiceNames.SETTLEMENT));
-    private final LogFiles searched = new LogFiles();
+    private final SearchTurns feeds;
+    private final SearchTurns searches;
+    /** It belongs to the worker of {@link #searches}. */
     private final ReversedTrades reversed = new ReversedTrades();
-    private final StretchReader lookUp;
-    private @Nullable Worker indexer;
-    private ArchiveWatch.@Nullable Watched searcher;
-    private long indexAt;
-    private boolean failing;
 
     public Historian(Host host, Archive archive, Folder indexFolder) {
         this.host = host;
         this.archive = archive;
+        this.indexFolder = indexFolder;
         index = new LedgerIndex(indexFolder, host.mesh().self(), host.tuning().get(Setting.SEGMENT_BYTES));
-        marketIndex = new MarketIndex(indexFolder, host.mesh().self(), index);
+        MarketIndex marketIndex = new MarketIndex(indexFolder, host.mesh().self(), index);
+        ledgerIndexer = new LedgerIndexer(host, archive, index, marketIndex, failedReads);
         market = new MarketHistorian(
                 host, archive, marketIndex, new LogFiles().telling(failedReads.of(ServiceNames.SETTLEMENT)));
         checkpoints =
                 new Checkpoints(host, new Folder(indexFolder.disk(), Checkpoints.FOLDER, indexFolder.clusterId()));
-        lookUp = new StretchReader(indexFolder);
-        this.indexFolder = indexFolder;
         orderIndexer = new OrderIndexer(host, this::recordOf, failedReads);
-        host.mesh().onCall(MessageType.SEARCH, (question, answer) -> {
-            if (waiting.size() + running.size() < MAX_SEARCHES) {
-                waiting.add(new Asked(question, answer, host.platform().nanos() + WAIT_NANOS));
-            } else {
-                answer.accept(new Encoder().code(Answer.LATER).i64(0));
-            }
-        });
+        feeds = SearchTurns.of(host, "feed");
+        searches = SearchTurns.of(host, "search");
+        host.mesh()
+                .onLongCall(
+                        MessageType.SEARCH,
+                        (question, caller) -> waiting.add(new Asked(question, caller, host.platform().nanos())));
     }
 
     /** Asks for a page that reflects at least everything up to a stamp. */
@@ -127,80 +97,22 @@ public final class Historian implements Agent {
     @Override
     public long step(long nowNanos) {
         failedReads.tell(host);
-        if (nowNanos >= indexAt) {
-            extendIndex(nowNanos);
-        }
+        ledgerIndexer.step(nowNanos);
         checkpoints.step(nowNanos);
         orderIndexer.step(nowNanos);
-        if (searcher != null && searcher.isHung()) {
-            Stream.concat(running.stream(), waiting.stream())
-                    .forEach(asked -> asked.answer.accept(
-                            new Encoder().code(Answer.FAILED).text("its archive does not answer")));
-            running.clear();
-            waiting.clear();
+        if (!waiting.isEmpty()) {
+            waiting.removeIf(asked -> start(asked, nowNanos));
         }
-        long marketNanos = market.step(nowNanos);
-        if (waiting.isEmpty()) {
-            return marketNanos;
-        }
-        waiting.removeIf(asked -> start(asked, nowNanos));
-        return nowNanos + POLL_NANOS;
-    }
-
-    private void extendIndex(long nowNanos) {
-        indexAt = nowNanos + INDEX_CHECK_NANOS;
-        Source source = host.source(ServiceNames.SETTLEMENT);
-        Log log = source == null ? null : source.store().log();
-        if (source == null || log == null) {
-            return;
-        }
-        List<Long> gaps = index.gaps();
-        if (!gaps.isEmpty() && !source.store().confirmsLack(gaps)) {
-            index.retryGaps();
-        }
-        if (!marketIndex.gaps().isEmpty() && !source.store().confirmsLack(marketIndex.gaps())) {
-            marketIndex.retryGaps();
-        }
-        if (!index.hasWork(log.stored()) && !marketIndex.hasWork()) {
-            return;
-        }
-        if (indexer == null) {
-            indexer = host.platform().newWorker("ledger-index");
-        }
-        long stored = log.stored();
-        indexAt = IDLE;
-        boolean isOfMarket = !index.hasWork(stored);
-        long stuckAt = isOfMarket ? marketIndex.stuckAt() : index.stuckAt();
-        boolean isLost = stuckAt != LedgerIndex.NOWHERE && source.store().confirmsLack(List.of(stuckAt));
-        indexer.submit(() -> indexOnce(log.segments(), stored, isOfMarket, isLost), failure -> {
-            indexAt = failure.isEmpty() ? 0 : host.platform().nanos() + INDEX_CHECK_NANOS;
-            if (!failing && !failure.isEmpty()) {
-                host.platform().note("cannot index the ledger, so searches will be slow until that works: " + failure);
-            }
-            failing = !failure.isEmpty();
-        });
-    }
-
-    private String indexOnce(Segments segments, long stored, boolean isOfMarket, boolean isLost) {
-        try {
-            LogFiles ledger = indexed.open(segments, archive::segments, stored);
-            if (isOfMarket) {
-                marketIndex.work(ledger, isLost);
-            } else {
-                index.work(ledger, isLost);
-            }
-            return "";
-        } catch (LogFiles.Unreadable | UncheckedIOException | MalformedException e) {
-            return String.valueOf(e.getMessage());
-        }
+        long nextNanos = Math.min(market.step(nowNanos), Math.min(feeds.step(nowNanos), searches.step(nowNanos)));
+        return waiting.isEmpty() ? nextNanos : nowNanos + POLL_NANOS;
     }
 
     /** Returns false while the search waits for the log to reach its files. */
     private boolean start(Asked asked, long nowNanos) {
         Source source = host.source(asked.service);
         Log log = source == null ? null : source.store().log();
-        if (source == null || log == null || nowNanos >= asked.deadlineNanos) {
-            asked.answer.accept(new Encoder().code(Answer.LATER).i64(source == null ? 0 : source.watermark()));
+        if (source == null || log == null || nowNanos - asked.askedNanos >= WAIT_NANOS) {
+            asked.caller.answer(Question.later(source == null ? 0 : source.watermark()));
             return true;
         }
         if (asked.end < 0 && source.watermark() >= asked.throughStamp) {
@@ -210,55 +122,40 @@ public final class Historian implements Agent {
             log.spill();
             return false;
         }
-        if (searcher == null) {
-            searcher = host.archiveWatch.newWorker("search");
-        }
-
         // The files may be filled in while the worker reads them, so a verdict at the end alone could be about other
         // files.
         boolean wasSure = source.store().confirmsLack(List.of());
-        running.add(asked);
-        searcher.submit(() -> search(asked, log.segments()), out -> {
-            if (running.remove(asked)) {
-                boolean isUnsure = asked.passesOver()
-                        && !(source.store().confirmsLack(asked.lacks.holes())
-                                && wasSure
-                                && log.equals(source.store().log()));
-                asked.answer.accept(isUnsure ? new Encoder().code(Answer.FAILED).text(LACKING) : out);
-            }
-        });
+        asked.isSure = () -> source.store().confirmsLack(asked.lacks.holes())
+                && wasSure
+                && log.equals(source.store().log());
+        asked.segments = log.segments();
+        (asked.search.isFeed() ? feeds : searches).add(asked);
         return true;
     }
 
-    private Encoder search(Asked asked, Segments segments) {
-        Encoder out = new Encoder();
-        try {
-            Page page = find(asked, segments);
-            if (asked.passesOver() && !host.isArchiveThere()) {
-                return out.code(Answer.FAILED).text(LACKING);
-            }
-            page.write(out.code(Answer.FOUND));
-        } catch (LogFiles.Unreadable | UncheckedIOException | MalformedException e) {
-            out.code(Answer.FAILED).text(String.valueOf(e.getMessage()));
-        }
-        return out;
-    }
-
-    private Page find(Asked asked, Segments segments) {
-        searched.telling(failedReads.of(asked.service));
-        if (asked.service.equals(ServiceNames.SETTLEMENT)) {
-            return searchLedger(asked.search, searched.open(segments, archive::segments, asked.end));
+    /** On a worker. */
+    private PageSearch begin(Asked asked) {
+        Search search = asked.search;
+        ShardRecord record = asked.service.equals(ServiceNames.SETTLEMENT) || ServiceNames.isFunds(asked.service)
+                ? null
+                : recordOf(asked.service);
+        LogFiles log = new LogFiles()
+                .telling(failedReads.of(asked.service))
+                .open(Objects.requireNonNull(asked.segments), (record == null ? archive : record.archive())::segments, asked.end);
+        if (record != null) {
+            return switch (search.topic()) {
+                case CHECKPOINT -> new PageSearch.Done(checkpoints.read(asked.service, search));
+                case CLOSED -> new ClosedOrderSearch(search, log, record.index(), asked.lacks);
+                default -> new ResultSearch(search, log, record.index(), asked.lacks);
+            };
         }
         if (ServiceNames.isFunds(asked.service)) {
-            return new RequestSearch(asked.search, searched.open(segments, archive::segments, asked.end)).run();
+            return new RequestSearch(search, log);
         }
-        ShardRecord record = recordOf(asked.service);
-        LogFiles log = searched.open(segments, record.archive()::segments, asked.end);
-        return switch (asked.search.topic()) {
-            case CHECKPOINT -> checkpoints.read(asked.service, asked.search);
-            case CLOSED -> new ClosedOrderSearch(asked.search, log, record.index(), asked.lacks).run();
-            default -> new ResultSearch(asked.search, log, record.index(), asked.lacks).run();
-        };
+        PageSearch ofLedger = search.topic() == Search.Topic.LATEST
+                ? new LatestTrades(search, log, index)
+                : new LedgerSearch(search, log, index);
+        return search.marksReversed() ? reversed.marking(ofLedger, log, index) : ofLedger;
     }
 
     private ShardRecord recordOf(String shard) {
@@ -271,16 +168,76 @@ public final class Historian implements Agent {
                                 host.tuning().get(Setting.SEGMENT_BYTES))));
     }
 
-    private Page searchLedger(Search search, LogFiles ledger) {
-        Page page = search.topic() == Search.Topic.LATEST
-                ? new LatestTrades(search, ledger, index, lookUp).run()
-                : new LedgerSearch(search, ledger, index, lookUp).run();
-        if (page.entries().isEmpty()
-                || search.topic() == Search.Topic.GAP
-                || search.topic() == Search.Topic.RETIRED_BATCH) {
-            return page;
+    private final class Asked extends Question {
+        final String service;
+        final long throughStamp;
+        final Search search;
+        final SkippedRanges lacks = new SkippedRanges();
+        /** Where the log ended once it had passed the stamp. */
+        long end = -1;
+
+        @Nullable
+        Segments segments;
+        /** Whether no other copy has what it has passed over. */
+        BooleanSupplier isSure = () -> false;
+
+        private @Nullable PageSearch pager;
+        private int steps;
+        private @Nullable Page page;
+        private @Nullable String problem;
+
+        Asked(Decoder question, Mesh.Caller caller, long askedNanos) {
+            super(caller, askedNanos);
+            service = question.text();
+            throughStamp = question.i64();
+            search = Search.read(question);
         }
-        long oldest = page.entries().stream().mapToLong(Page.Found::stamp).min().orElseThrow();
-        return page.marking(reversed.since(oldest, ledger, index, lookUp));
+
+        @Override
+        String keyId() {
+            return search.keyId();
+        }
+
+        @Override
+        long patienceNanos() {
+            boolean isOfAccount = search.topic() == Search.Topic.LATEST || search.topic() == Search.Topic.CLOSED;
+            return isOfAccount ? Search.ACCOUNT_PATIENCE_NANOS : Long.MAX_VALUE;
+        }
+
+        @Override
+        boolean work() {
+            try {
+                pager = pager != null ? pager : begin(this);
+                while (pager.advance(isPageDue || steps >= STEPS_PER_PAGE)) {
+                    if (++steps % STEPS_PER_PAGE == 0 || isTurnOver) {
+                        return false;
+                    }
+                }
+                page = pager.page();
+                problem = passesOver() && !host.isArchiveThere() ? LACKING : null;
+            } catch (LogFiles.Unreadable | UncheckedIOException | MalformedException e) {
+                problem = String.valueOf(e.getMessage());
+            }
+            return true;
+        }
+
+        @Override
+        void writeAnswer(Encoder out) {
+            if (passesOver() && !isSure.getAsBoolean()) {
+                out.raw(failure(LACKING));
+            } else if (problem != null) {
+                out.raw(failure(problem));
+            } else {
+                Objects.requireNonNull(page).write(out.code(Answer.FOUND));
+            }
+            if (page != null) {
+                LargeBuffers.giveBack(page);
+            }
+        }
+
+        /** An order's history is not left short by a gap, since that is made again from the funds log. */
+        private boolean passesOver() {
+            return !lacks.isEmpty() && search.topic() != Search.Topic.ORDER;
+        }
     }
 }

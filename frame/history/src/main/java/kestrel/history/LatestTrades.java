@@ -1,8 +1,13 @@
 package kestrel.history;
 
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
+import java.util.Iterator;
+import java.util.LinkedList;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import kestrel.log.Entry;
 import kestrel.protocol.Encoder;
 import kestrel.protocol.MalformedException;
@@ -10,112 +15,198 @@ import kestrel.protocol.ledger.LedgerReader;
 import kestrel.protocol.ledger.LedgerRecord;
 import kestrel.protocol.ledger.LedgerWriter;
 
-/** Finds an account's latest trades, going back from the ledger's end through one stretch after another. */
-final class LatestTrades {
+/** Finds an account's latest trades, going back from the ledger's end. */
+final class LatestTrades implements PageSearch {
     /** The most that is read for want of an index. */
     private static final long MAX_UNINDEXED_BYTES = 4L * Page.MAX_READ_BYTES;
+
+    private sealed interface Part {}
+
+    /** A stretch up to a position, which has yet to be looked up. */
+    private record Indexed(Stretch stretch, long to) implements Part {}
+
+    /** Every entry must be read. */
+    private record Whole(long from, long to) implements Part {}
+
+    /** Entries that lie close enough for one read, oldest first. */
+    private record Entries(List<Long> positions) implements Part {}
+
+    /** Newest first. */
+    private record Trades(Iterable<Page.Found> trades) implements Part {}
 
     private final Search search;
     private final LogFiles ledger;
     private final LedgerIndex index;
-    private final StretchReader lookUp;
-    private final LedgerReader reader = new LedgerReader();
-    private final LedgerWriter writer = new LedgerWriter();
-    private final Longs positions = new Longs();
+    private final Frontier<Part> ahead;
     private final List<Page.Found> found = new ArrayList<>();
-    private long toSkip;
 
-    LatestTrades(Search search, LogFiles ledger, LedgerIndex index, StretchReader lookUp) {
+    /** Of the part that is being read whole: how far, and the latest entries with the account's trades. */
+    private long scannedTo = -1;
+
+    private final Deque<Long> scanned = new ArrayDeque<>();
+    private long toSkip;
+    private boolean hasOpened;
+    private boolean isCutShort;
+
+    /** No trade that has yet to be found has a later stamp. */
+    private long newestLeft = Long.MAX_VALUE;
+
+    LatestTrades(Search search, LogFiles ledger, LedgerIndex index) {
         this.search = search;
         this.ledger = ledger;
         this.index = index;
-        this.lookUp = lookUp;
         toSkip = search.position();
+        Iterator<Part> all = Stream.iterate(ledger.end(), end -> end > 0, end -> startOf(endingAt(end)))
+                .map(this::endingAt)
+                .iterator();
+        ahead = new Frontier<>(
+                index.disk(), all, part -> part instanceof Indexed || part instanceof Entries, this::open);
     }
 
-    Page run() {
-        Stretch last = index.at(ledger.end() - 1);
-        long from = last == null ? Math.min(index.end(), ledger.end()) : last.from();
-        takeUnindexed(from, ledger.end());
-        while (!isFull() && from > 0) {
-            Stretch stretch = index.before(from);
-            long indexedEnd = stretch == null ? 0 : stretch.to().position();
-            if (stretch == null || indexedEnd < from) {
-                takeUnindexed(indexedEnd, from);
-                from = indexedEnd;
-                continue;
-            }
-            if (stretch.firstStamp() <= search.fromStamp()) {
-                lookUp(stretch, from);
-                takeFromNewest();
-            }
-            from = stretch.from();
+    @Override
+    public boolean advance(boolean isDue) {
+        Part part = found.size() >= search.id() ? null : ahead.first();
+        if (part instanceof Indexed indexed) {
+            newestLeft = Math.min(newestLeft, indexed.stretch.lastStamp());
         }
-        return new Page(found, Map.of(), true, 0);
+        // A gateway of 0.7.0 names no key, and would take a short page for the account's last.
+        isCutShort = part != null
+                && !(part instanceof Trades)
+                && isDue
+                && !search.keyId().isEmpty()
+                && (newestLeft < search.fromStamp() || !found.isEmpty());
+        if (part == null || isCutShort) {
+            return false;
+        }
+        switch (part) {
+            case Whole whole -> scan(whole);
+            case Trades trades -> take(trades);
+            case Entries _ when !hasOpened -> {
+                // A busy account needs no more than this.
+                hasOpened = true;
+                ahead.openFirst();
+            }
+            case Entries _, Indexed _ -> ahead.openSeveral();
+        }
+        return true;
     }
 
-    private void takeUnindexed(long from, long end) {
-        if (end - from > MAX_UNINDEXED_BYTES) {
+    @Override
+    public Page page() {
+        return new Page(found, Map.of(), !isCutShort, isCutShort ? newestLeft : 0);
+    }
+
+    private Part endingAt(long end) {
+        Stretch stretch = index.before(end);
+        long indexedEnd = stretch == null ? 0 : stretch.to().position();
+        return stretch == null || indexedEnd < end ? new Whole(indexedEnd, end) : new Indexed(stretch, end);
+    }
+
+    private static long startOf(Part part) {
+        return part instanceof Indexed indexed ? indexed.stretch.from() : ((Whole) part).from;
+    }
+
+    private void take(Trades part) {
+        for (Page.Found trade : part.trades) {
+            if (toSkip > 0) {
+                toSkip--;
+            } else if (found.size() < search.id()) {
+                found.add(trade);
+                newestLeft = trade.stamp();
+            }
+        }
+        ahead.dropFirst();
+    }
+
+    private void scan(Whole part) {
+        if (part.to - part.from > MAX_UNINDEXED_BYTES) {
             throw new MalformedException("the ledger is not indexed yet");
         }
-        scan(from, end);
-        takeFromNewest();
-    }
-
-    private boolean isFull() {
-        return found.size() == search.id();
-    }
-
-    private void lookUp(Stretch stretch, long end) {
-        positions.clear();
-        try {
-            if (end == stretch.to().position()) {
-                lookUp.positions(stretch, Stretch.Key.ACCOUNT, search.owner(), 0, positions);
-                return;
+        LedgerReader reader = new LedgerReader();
+        scannedTo = Math.max(scannedTo, part.from);
+        do {
+            Entry entry = ledger.at(scannedTo, LogFiles.BULK_BYTES);
+            boolean isTooLate = entry.stamp() > search.fromStamp();
+            if (!isTooLate && nextOwnTrade(reader.wrap(entry.payload()))) {
+                scanned.add(scannedTo);
+                if (scanned.size() > search.id() + 1) {
+                    scanned.remove();
+                }
             }
+            scannedTo = isTooLate ? part.to : entry.end();
+        } while (scannedTo < part.to && ledger.hasInMemory(scannedTo));
+        if (scannedTo >= part.to) {
+            List<Part> parts = inReads(List.copyOf(scanned));
+            if (scanned.size() > search.id() && scanned.getFirst() > part.from) {
+                parts.add(new Whole(part.from, scanned.getFirst()));
+            }
+            ahead.replaceFirst(parts);
+            scanned.clear();
+            scannedTo = -1;
+        }
+    }
+
+    private List<Part> open(Part part) {
+        if (part instanceof Indexed indexed) {
+            return indexed.stretch.firstStamp() > search.fromStamp() ? List.of() : lookUp(indexed.stretch, indexed.to);
+        }
+        return List.of(read(((Entries) part).positions));
+    }
+
+    private List<Part> lookUp(Stretch stretch, long to) {
+        Longs all;
+        try {
+            all = index.reader()
+                    .positions(stretch, Stretch.hash(stretch.from(), Stretch.Key.ACCOUNT, search.owner(), 0));
         } catch (MalformedException _) {
             index.onDamaged(stretch);
+            return List.of(new Whole(stretch.from(), to));
         }
-        scan(stretch.from(), end);
+        int last = all.countWhile(position -> position < to
+                && (stretch.lastStamp() <= search.fromStamp()
+                        || ledger.at(position, LedgerSearch.PROBE_BYTES).stamp() <= search.fromStamp()));
+        int first = (int) Math.max(0, last - search.id());
+        List<Part> parts = inReads(
+                Stream.iterate(first, i -> i < last, i -> i + 1).map(all::get).toList());
+        if (first > 0) {
+            parts.add(new Indexed(stretch, all.get(first)));
+        }
+        return parts;
     }
 
-    private void scan(long from, long end) {
-        positions.clear();
-        for (long position = from; position < end; ) {
-            Entry entry = ledger.at(position, LogFiles.BULK_BYTES);
-            reader.wrap(entry.payload());
-            if (nextOwnTrade()) {
-                positions.add(position);
+    /** Newest first, from positions that are oldest first. */
+    private static List<Part> inReads(List<Long> positions) {
+        List<Part> reads = new ArrayList<>();
+        for (int end = positions.size(), start = end - 1; end > 0; start--) {
+            if (start == 0 || positions.get(end - 1) - positions.get(start - 1) > LogFiles.BULK_BYTES / 4) {
+                reads.add(new Entries(positions.subList(start, end)));
+                end = start;
             }
-            position = entry.end();
         }
+        return reads;
     }
 
-    private void takeFromNewest() {
-        for (int i = positions.size() - 1; i >= 0 && !isFull(); i--) {
-            Entry entry = ledger.at(positions.get(i), LedgerSearch.PROBE_BYTES);
-            if (entry.stamp() <= search.fromStamp()) {
-                take(entry);
+    // An array would outgrow the young generation's limit for one object.
+    @SuppressWarnings("JdkObsolete")
+    private Trades read(List<Long> positions) {
+        LedgerReader reader = new LedgerReader();
+        LedgerWriter writer = new LedgerWriter();
+        Deque<Page.Found> trades = new LinkedList<>();
+        for (long position : positions) {
+            Entry entry = ledger.at(position, (int) (positions.getLast() - position) + LedgerSearch.PROBE_BYTES);
+            for (reader.wrap(entry.payload()); nextOwnTrade(reader); ) {
+                Encoder alone = new Encoder(0);
+                writer.wrap(alone, reader.lane()).trade(reader.trade);
+                trades.addFirst(new Page.Found(entry.stamp(), alone));
+                if (trades.size() > search.position() + search.id()) {
+                    trades.removeLast();
+                }
             }
         }
+        return new Trades(trades);
     }
 
-    private void take(Entry entry) {
-        List<Page.Found> trades = new ArrayList<>();
-        reader.wrap(entry.payload());
-        while (nextOwnTrade()) {
-            Encoder alone = new Encoder(0);
-            writer.wrap(alone, reader.lane()).trade(reader.trade);
-            trades.add(new Page.Found(entry.stamp(), alone));
-        }
-        trades.reversed().stream()
-                .skip(toSkip)
-                .limit(search.id() - found.size())
-                .forEach(found::add);
-        toSkip = Math.max(0, toSkip - trades.size());
-    }
-
-    private boolean nextOwnTrade() {
+    private boolean nextOwnTrade(LedgerReader reader) {
         while (reader.hasNext()) {
             if (reader.next() == LedgerRecord.TRADE
                     && (reader.trade.makerAccount == search.owner() || reader.trade.takerAccount == search.owner())) {

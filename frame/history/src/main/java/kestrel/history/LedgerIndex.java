@@ -8,6 +8,7 @@ import java.util.Objects;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.ConcurrentSkipListSet;
 import kestrel.log.Folder;
+import kestrel.platform.Disk;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,6 +34,18 @@ final class LedgerIndex {
         this.folder = folder;
         this.process = process;
         stretchBytes = (int) Math.min(2 * segmentBytes, 1 << Stretch.OFFSET_BITS);
+    }
+
+    Disk disk() {
+        return folder.disk();
+    }
+
+    StretchReader reader() {
+        return new StretchReader(folder);
+    }
+
+    int stretchBytes() {
+        return stretchBytes;
     }
 
     /** Null if the position is not indexed yet. */

@@ -1,82 +1,102 @@
 package kestrel.history;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.stream.LongStream;
 import kestrel.log.Entry;
+import kestrel.protocol.Decoder;
 import kestrel.protocol.Encoder;
-import kestrel.protocol.MalformedException;
 import kestrel.protocol.ledger.LedgerReader;
 import kestrel.protocol.ledger.LedgerRecord;
 import kestrel.protocol.ledger.LedgerTrade;
 import kestrel.protocol.ledger.LedgerWriter;
 import kestrel.protocol.ledger.PostingSink;
 import kestrel.protocol.operate.RetireBatch;
+import org.jspecify.annotations.Nullable;
 
 /** Finds one page in the ledger: by the index as far as that goes, and by reading every entry where it does not. */
-final class LedgerSearch {
+final class LedgerSearch implements PageSearch {
     static final int PROBE_BYTES = 2048;
     private static final int DENSE_ENTRIES = 16;
+    private static final ThreadLocal<Encoder> KEPT = ThreadLocal.withInitial(Encoder::new);
 
     private final Search search;
     private final LogFiles ledger;
     private final LedgerIndex index;
-    private final StretchReader lookUp;
     private final LedgerReader reader = new LedgerReader();
     private final LedgerWriter writer = new LedgerWriter();
-    private final Longs positions = new Longs();
-    private final Encoder kept = new Encoder();
     private final List<Page.Found> found = new ArrayList<>();
     private final Map<Integer, Long> opening = new TreeMap<>();
     private final PostingSink open = this::open;
     private final PostingSink notice = this::notice;
     private final int fullBytes;
+    private Frontier<LedgerPart> ahead;
     private long position;
     private long foundBytes;
     private long readBytes;
     private boolean posted;
     private boolean ended;
+    private boolean hasSought;
 
-    LedgerSearch(Search search, LogFiles ledger, LedgerIndex index, StretchReader lookUp) {
+    /** One that a trade may lie in. The page then goes on until it has the trade, since a later page would not know of the gap. */
+    private LogFiles.@Nullable Unreadable passedGap;
+
+    LedgerSearch(Search search, LogFiles ledger, LedgerIndex index) {
         this.search = search;
         this.ledger = ledger;
         this.index = index;
-        this.lookUp = lookUp;
-        position = search.position();
         fullBytes = search.topic() == Search.Topic.GAP ? Page.SMALL_BYTES : Page.FULL_BYTES;
+        position = search.position();
+        ahead = LedgerPart.from(position, search, ledger.end(), index);
     }
 
-    Page run() {
-        while (goesOn() && position < ledger.end()) {
-            try {
-                searchNext();
-            } catch (LogFiles.Unreadable gap) {
-                passOver(gap);
-            }
+    @Override
+    public boolean advance(boolean isDue) {
+        LedgerPart part = ended ? null : ahead.first();
+        if (!ended) {
+            position = Math.max(position, part == null ? ledger.end() : part.from());
         }
+        if (part == null && passedGap != null && found.isEmpty()) {
+            throw passedGap;
+        }
+        if (part == null || (passedGap == null && (isFull() || (isDue && position > search.position())))) {
+            return false;
+        }
+        try {
+            goThrough(part);
+        } catch (LogFiles.Unreadable gap) {
+            passOver(gap);
+            ahead = LedgerPart.from(position, search, ledger.end(), index);
+        }
+        return true;
+    }
+
+    @Override
+    public Page page() {
         return new Page(found, opening, ended || position >= ledger.end(), position);
     }
 
-    private void searchNext() {
-        Stretch stretch = index.at(position);
-        if (stretch == null || stretch.to().position() > ledger.end()) {
-            scan(Math.min(ledger.end(), index.startAfter(position)));
-            return;
-        }
-        try {
-            search(stretch);
-        } catch (MalformedException _) {
-            index.onDamaged(stretch);
-            scan(stretch.to().position());
+    private void goThrough(LedgerPart part) {
+        switch (part) {
+            case LedgerPart.Indexed _ -> ahead.openSeveral();
+            case LedgerPart.Whole whole -> scan(whole.to());
+            case LedgerPart.Entries entries -> takeNext(entries.positions());
+            case LedgerPart.Summed summed -> {
+                summed.opening().forEach((asset, units) -> open(search.owner(), asset, units));
+                position = summed.to();
+                ahead.dropFirst();
+            }
+            case LedgerPart.TooLate _ -> ended = true;
         }
     }
 
     /** Only where what follows a gap shows that nothing in it is wanted, or the page can mark it. A statement's opening balances need all of it. */
     private void passOver(LogFiles.Unreadable gap) {
         if (search.topic() == Search.Topic.TRADE) {
-            findTradeAfter(gap);
+            position = ledger.after(gap);
+            passedGap = gap;
             return;
         }
         if (search.marksGaps()) {
@@ -94,88 +114,50 @@ final class LedgerSearch {
         position = ledger.seek(next, search.fromStamp() - 1);
     }
 
-    /** In one page, since a later one would not know of the gap, and could deny a trade that lay in it. */
-    private void findTradeAfter(LogFiles.Unreadable gap) {
-        position = ledger.after(gap);
-        for (long next = position; found.isEmpty() && next != Page.END; ) {
-            Page page = new LedgerSearch(search.from(next), ledger, index, lookUp).run();
-            found.addAll(page.entries());
-            next = page.next();
-        }
-        if (found.isEmpty()) {
-            throw gap;
-        }
-        ended = true;
+    private boolean isFull() {
+        return foundBytes >= fullBytes || found.size() >= Page.MAX_ENTRIES || readBytes >= Page.MAX_READ_BYTES;
     }
 
-    private boolean goesOn() {
-        return !ended && foundBytes < fullBytes && readBytes < Page.MAX_READ_BYTES;
-    }
-
-    private void search(Stretch stretch) {
-        long end = stretch.to().position();
-        if (stretch.firstStamp() >= search.toStamp() && stretch.lastStamp() < search.endStamp()) {
-            position = end;
+    private void takeNext(long[] positions) {
+        int at = Arrays.binarySearch(positions, position);
+        int next = at < 0 ? -at - 1 : at;
+        if (next == positions.length) {
+            ahead.dropFirst();
             return;
         }
-        if (stretch.firstStamp() >= search.endStamp()) {
-            ended = true;
-            return;
-        }
-        if (stretch.lastStamp() < search.fromStamp()
-                && (search.topic() != Search.Topic.STATEMENT
-                        || (position == stretch.from() && lookUp.sums(stretch, search.owner(), open)))) {
-            position = end;
-            return;
-        }
-        if (search.hasManyAccounts()) {
-            scan(end);
-            return;
-        }
-        findPositions(stretch);
-        if (search.topic() == Search.Topic.TRADE && positions.size() > 0) {
-            scan(end);
-            return;
-        }
-        for (int i = 0; i < positions.size() && goesOn(); i++) {
-            if (positions.get(i) >= position) {
-                boolean dense = i + DENSE_ENTRIES < positions.size()
-                        && positions.get(i + DENSE_ENTRIES) - positions.get(i) < LogFiles.BULK_BYTES / 2;
-                take(positions.get(i), dense ? LogFiles.BULK_BYTES : PROBE_BYTES);
-            }
-        }
-        if (goesOn()) {
-            position = end;
-        }
-    }
-
-    private void findPositions(Stretch stretch) {
-        long owner = search.owner();
-        positions.clear();
-        if (search.topic().hasAccounts()) {
-            // A pair changes only by an operation in the same entry.
-            lookUp.positions(stretch, Stretch.Key.OPERATIONS, 0, 0, positions);
-            search.accounts().slices().stream()
-                    .flatMapToLong(slice -> LongStream.rangeClosed(slice.first(), slice.last()))
-                    .forEach(account -> lookUp.positions(stretch, Stretch.Key.ACCOUNT, account, 0, positions));
-            positions.sort();
-        } else if (search.topic() == Search.Topic.OPERATIONS) {
-            lookUp.positions(stretch, Stretch.Key.OPERATIONS, 0, 0, positions);
-        } else if (search.topic() == Search.Topic.RETIRED_BATCH) {
-            lookUp.positions(stretch, Stretch.Key.RETIRED_BATCH, owner, search.id(), positions);
-        } else if (search.topic() == Search.Topic.TRADE) {
-            lookUp.positions(stretch, Stretch.Key.TRADES, owner, search.id() / Stretch.TRADE_RUN, positions);
-        } else if (search.topic() == Search.Topic.ORDER && lookUp.sums(stretch, owner, (_, _, _) -> {})) {
-            lookUp.positions(stretch, Stretch.Key.ORDER, owner, search.id(), positions);
-        } else {
-            lookUp.positions(stretch, Stretch.Key.ACCOUNT, owner, 0, positions);
-        }
+        boolean dense = next + DENSE_ENTRIES < positions.length
+                && positions[next + DENSE_ENTRIES] - positions[next] < LogFiles.BULK_BYTES / 2;
+        do {
+            take(positions[next++], dense ? LogFiles.BULK_BYTES : PROBE_BYTES);
+        } while (next < positions.length && goesOnWith(positions[next]));
     }
 
     private void scan(long end) {
-        while (goesOn() && position < end) {
-            take(position, LogFiles.BULK_BYTES);
+        if (position >= end) {
+            ahead.dropFirst();
+        } else if (!seekPeriod(end)) {
+            do {
+                take(position, LogFiles.BULK_BYTES);
+            } while (position < end && goesOnWith(position));
         }
+    }
+
+    private boolean goesOnWith(long entry) {
+        return !ended && !isFull() && ledger.hasInMemory(entry);
+    }
+
+    /** While the index is far behind, the files' stamps show where the period begins. Returns whether that is further on. */
+    private boolean seekPeriod(long unindexedEnd) {
+        if (hasSought
+                || unindexedEnd - position <= 2L * index.stretchBytes()
+                || search.topic() == Search.Topic.STATEMENT
+                || ledger.at(position, PROBE_BYTES).stamp() >= search.fromStamp()) {
+            return false;
+        }
+        hasSought = true;
+        position = ledger.seek(position, search.fromStamp() - 1);
+        ahead = LedgerPart.from(position, search, ledger.end(), index);
+        return true;
     }
 
     private void take(long at, int wantedBytes) {
@@ -187,6 +169,7 @@ final class LedgerSearch {
         if (ended || (entry.stamp() < search.fromStamp() && !sumsEarlier)) {
             return;
         }
+        Encoder kept = KEPT.get();
         writer.wrap(kept.clear(), reader.wrap(entry.payload()).lane());
         while (reader.hasNext()) {
             LedgerRecord kind = reader.next();
@@ -200,8 +183,9 @@ final class LedgerSearch {
             }
         }
         if (!kept.isEmpty()) {
-            found.add(new Page.Found(entry.stamp(), new Encoder(0).raw(kept)));
+            found.add(new Page.Found(entry.stamp(), LargeBuffers.copyOf(new Decoder().wrap(kept))));
             foundBytes += kept.size();
+            ended = search.topic() == Search.Topic.TRADE;
         }
     }
 

@@ -1,15 +1,16 @@
 package kestrel.history;
 
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.OptionalInt;
 import java.util.OptionalLong;
 import java.util.TreeSet;
+import java.util.function.Function;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import kestrel.log.Block;
 import kestrel.log.Cursor;
@@ -18,7 +19,7 @@ import kestrel.log.Proof;
 import kestrel.log.Segments;
 import org.jspecify.annotations.Nullable;
 
-/** Reads a log's entries at any position, from its own files or its archive. One worker uses it. */
+/** Reads a log's entries at any position, from its own files or its archive. Once it is open, any thread may read. */
 final class LogFiles {
     static final int BULK_BYTES = 256 * 1024;
     private static final int PROBE_BYTES = 4096;
@@ -33,12 +34,22 @@ final class LogFiles {
         }
     }
 
-    private final Block block = new Block(0);
-    private final Block proof = new Block(0);
-    private final Entry entry = new Entry();
+    /** Each thread keeps its own for good, so that a search makes no large arrays. */
+    private static final class Buffers {
+        final Block block = new Block(0);
+        final Block proof = new Block(0);
+        final Entry entry = new Entry();
+        /** Tells which opening of which log the block is from. */
+        @Nullable
+        Object opening;
+    }
+
+    private static final ThreadLocal<Buffers> BUFFERS = ThreadLocal.withInitial(Buffers::new);
+
+    private Object opening = new Object();
     private @Nullable Segments own;
     private Supplier<@Nullable Segments> archive = () -> null;
-    private @Nullable Segments archived;
+    private volatile @Nullable Segments archived;
     private LongConsumer onUnreadable = _ -> {};
     private long end;
 
@@ -48,7 +59,7 @@ final class LogFiles {
         archive = archiveNow;
         archived = null;
         end = stored;
-        block.clear();
+        opening = new Object();
         return this;
     }
 
@@ -64,11 +75,32 @@ final class LogFiles {
 
     /** Where the next file starts, in the log or its archive. */
     OptionalLong fileAfter(long position) {
+        return nearest(starts -> starts.higher(position)).min();
+    }
+
+    /** The same, or the position if a file starts there. */
+    OptionalLong fileFrom(long position) {
+        listArchive();
+        return fileAfter(position - 1);
+    }
+
+    /** Of the last file that starts before a position. */
+    OptionalLong fileBefore(long position) {
+        listArchive();
+        return nearest(starts -> starts.lower(position)).max();
+    }
+
+    private LongStream nearest(Function<NavigableSet<Long>, @Nullable Long> choice) {
         return Stream.of(own, archived)
-                .map(files -> files == null ? null : files.starts().higher(position))
+                .map(files -> files == null ? null : choice.apply(files.starts()))
                 .filter(Objects::nonNull)
-                .mapToLong(Long::longValue)
-                .min();
+                .mapToLong(Long::longValue);
+    }
+
+    private void listArchive() {
+        if (archived == null) {
+            archived = archive.get();
+        }
     }
 
     /** Where the log can be read again after a failure. Throws that failure if it cannot. */
@@ -104,35 +136,42 @@ final class LogFiles {
 
     /** The start of a file from which to read for a stamp, or the position if that is later. */
     long seek(long position, long stamp) {
-        archived = archive.get();
-        List<Long> starts = Stream.of(own, archived)
-                .filter(Objects::nonNull)
-                .flatMap(files -> files.starts().subSet(position, Math.max(position, end)).stream())
-                .sorted()
-                .toList();
         long found = position;
-        for (int low = 0, high = starts.size() - 1; low <= high; ) {
-            int middle = (low + high) >>> 1;
-            if (startsBy(starts.get(middle), stamp)) {
-                found = starts.get(middle);
-                low = middle + 1;
+        for (long low = position, high = end; low < high; ) {
+            long middle = (low + high) >>> 1;
+            long start = fileFrom(middle).orElse(high);
+            if (start < high && startsBy(start, stamp)) {
+                found = start;
+                low = start + 1;
             } else {
-                high = middle - 1;
+                high = middle;
             }
         }
         return found;
     }
 
     private boolean startsBy(long position, long stamp) {
+        return stampAt(position).stream().anyMatch(first -> first <= stamp);
+    }
+
+    /** Empty if the entry is {@link Unreadable}. */
+    OptionalLong stampAt(long position) {
         try {
-            return at(position, PROBE_BYTES).stamp() <= stamp;
+            return OptionalLong.of(at(position, PROBE_BYTES).stamp());
         } catch (Unreadable _) {
-            return false;
+            return OptionalLong.empty();
         }
     }
 
-    /** Valid until the next call. If the entry is not in memory, about {@code wantedBytes} are read. */
+    /** Whether this thread can have the entry with no read. */
+    boolean hasInMemory(long position) {
+        return buffers().block.holds(position);
+    }
+
+    /** Valid until the thread's next read of any log. If the entry is not in memory, about {@code wantedBytes} are read. */
     Entry at(long position, int wantedBytes) {
+        Buffers buffers = buffers();
+        Block block = buffers.block;
         if (!block.holds(position)) {
             // A recycled file's old entries, or another history's, have checksums that hold among themselves.
             OptionalInt chain = !block.isEmpty() && block.end() == position
@@ -148,19 +187,30 @@ final class LogFiles {
                 }
             }
         }
-        return entry.read(block, position);
+        return buffers.entry.read(block, position);
+    }
+
+    private Buffers buffers() {
+        Buffers buffers = BUFFERS.get();
+        if (!opening.equals(buffers.opening)) {
+            buffers.opening = opening;
+            buffers.block.clear();
+        }
+        return buffers;
     }
 
     /** A venue that 0.4.0 restored can share its archive with the undone history, so what the log contradicts is not taken. */
     private boolean loadArchived(long position, OptionalInt chain, int wantedBytes) {
+        Buffers buffers = buffers();
         return load(archived, position, chain, wantedBytes)
                 && (own == null
                         || own.fileEnd(position) <= position
-                        || own.prove(new Cursor(position, block.chainAt(position)), end, BULK_BYTES, proof)
+                        || own.prove(new Cursor(position, buffers.block.chainAt(position)), end, BULK_BYTES, buffers.proof)
                                 != Proof.FALSE);
     }
 
     private boolean load(@Nullable Segments from, long position, OptionalInt chain, int wantedBytes) {
+        Block block = buffers().block;
         return from != null
                 && from.read(position, end, wantedBytes, block)
                 && !block.isEmpty()

@@ -1,6 +1,7 @@
 package kestrel.history;
 
 import java.util.Arrays;
+import java.util.function.LongPredicate;
 
 /** A growable list of primitive longs that can be sorted in place, so that building an index makes no garbage. */
 final class Longs {
@@ -26,7 +27,36 @@ final class Longs {
         size = 0;
     }
 
+    long[] copy(int from, int to) {
+        return Arrays.copyOfRange(values, from, to);
+    }
+
+    /** How many pass a test, by bisection. Those that do must all come first. */
+    int countWhile(LongPredicate test) {
+        int low = 0;
+        for (int high = size; low < high; ) {
+            int middle = (low + high) >>> 1;
+            if (test.test(values[middle])) {
+                low = middle + 1;
+            } else {
+                high = middle;
+            }
+        }
+        return low;
+    }
+
     void sort() {
         Arrays.sort(values, 0, size);
+    }
+
+    void sortDistinct() {
+        sort();
+        int kept = Math.min(1, size);
+        for (int i = 1; i < size; i++) {
+            if (values[i] != values[kept - 1]) {
+                values[kept++] = values[i];
+            }
+        }
+        size = kept;
     }
 }

@@ -33,6 +33,9 @@ final class MarketFile implements MarketPart, AutoCloseable {
     private static final int FORMAT_VERSION = 1;
     private static final int HEADER_BYTES = 36;
 
+    /** A busy pair's trades take megabytes. */
+    private static final ThreadLocal<Encoder> BYTES = ThreadLocal.withInitial(Encoder::new);
+
     private final Folder folder;
     private final Span span;
     private final byte[] directory;
@@ -127,14 +130,14 @@ final class MarketFile implements MarketPart, AutoCloseable {
     }
 
     private byte[] readDirectory() {
-        byte[] header = read(0, HEADER_BYTES);
+        byte[] header = Arrays.copyOf(read(0, HEADER_BYTES), HEADER_BYTES);
         int length = Bytes.getInt(header, HEADER_BYTES - Integer.BYTES);
         if (length < Integer.BYTES
                 || length > open().size()
                 || !Arrays.equals(header, header(folder, span, length).toArray())) {
             throw new Damaged(span);
         }
-        return readChecked(HEADER_BYTES, length);
+        return Arrays.copyOf(readChecked(HEADER_BYTES, length), length);
     }
 
     private byte[] readChecked(long position, int length) {
@@ -145,8 +148,10 @@ final class MarketFile implements MarketPart, AutoCloseable {
         return bytes;
     }
 
+    /** Valid until the thread's next read. */
     private byte[] read(long position, int length) {
-        byte[] bytes = new byte[length];
+        BYTES.get().clear().reserve(length);
+        byte[] bytes = BYTES.get().array();
         if (open().read(position, bytes, 0, length) != length) {
             throw new Damaged(span);
         }

@@ -3,13 +3,13 @@ package kestrel.history;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Consumer;
-import java.util.stream.Stream;
+import java.util.Objects;
+import java.util.concurrent.TimeUnit;
 import kestrel.log.Archive;
 import kestrel.log.Log;
 import kestrel.log.Segments;
-import kestrel.pipeline.ArchiveWatch;
 import kestrel.pipeline.Host;
+import kestrel.pipeline.mesh.Mesh;
 import kestrel.pipeline.mesh.MessageType;
 import kestrel.pipeline.spec.ServiceNames;
 import kestrel.pipeline.stream.Source;
@@ -24,30 +24,68 @@ import org.jspecify.annotations.Nullable;
  * hold those up. An answer starts as the {@link Historian}'s do.
  */
 final class MarketHistorian implements Agent {
-    private static final int MAX_QUESTIONS = 256;
-
     /** After this it answers from what the ledger has, so that a settlement which lags still shows the past. */
     private static final long WAIT_NANOS = 200_000_000;
 
     private static final long GIVE_UP_NANOS = 5 * WAIT_NANOS;
     private static final long POLL_NANOS = 1_000_000;
 
-    private static final class Asked {
+    private final class Asked extends Question {
         final long throughStamp;
         final MarketQuery query;
-        final Consumer<Encoder> answer;
-        final long askedNanos;
 
         /** Where the ledger ended when its watermark was {@link #asOfStamp}. */
         long end = -1;
 
         long asOfStamp;
 
-        Asked(Decoder question, Consumer<Encoder> answer, long askedNanos) {
+        @Nullable
+        Segments segments;
+
+        private @Nullable MarketPage page;
+        private String problem = "";
+
+        Asked(Decoder question, Mesh.Caller caller, long askedNanos) {
+            super(caller, askedNanos);
             throughStamp = question.i64();
             query = MarketQuery.read(question);
-            this.answer = answer;
-            this.askedNanos = askedNanos;
+        }
+
+        @Override
+        String keyId() {
+            return query.keyId();
+        }
+
+        @Override
+        long patienceNanos() {
+            return TimeUnit.MILLISECONDS.toNanos(MarketQuery.PATIENCE_MILLIS);
+        }
+
+        @Override
+        boolean work() {
+            try {
+                MarketIndex.View view = index.view();
+                parts.catchUp(view, ledger.open(Objects.requireNonNull(segments), archive::segments, Math.max(end, view.end())));
+                page = MarketSearch.run(query, parts, asOfStamp);
+                parts.rest();
+            } catch (MarketFile.Damaged | LogFiles.Unreadable | UncheckedIOException | MalformedException e) {
+                if (e instanceof MarketFile.Damaged damaged) {
+                    index.onDamaged(damaged.span);
+                }
+                parts.forget();
+                page = null;
+                problem = String.valueOf(e.getMessage());
+            }
+            return true;
+        }
+
+        @Override
+        void writeAnswer(Encoder out) {
+            if (page == null) {
+                out.raw(failure(problem));
+            } else {
+                page.write(out.code(Historian.Answer.FOUND));
+            }
         }
     }
 
@@ -55,8 +93,7 @@ final class MarketHistorian implements Agent {
     private final Archive archive;
     private final MarketIndex index;
     private final List<Asked> waiting = new ArrayList<>();
-    private final List<Asked> running = new ArrayList<>();
-    private ArchiveWatch.@Nullable Watched worker;
+    private final SearchTurns turns;
 
     // These belong to the worker.
     private final LogFiles ledger;
@@ -68,28 +105,20 @@ final class MarketHistorian implements Agent {
         this.index = index;
         this.ledger = ledger;
         parts = new MarketParts(index);
-        host.mesh().onCall(MessageType.ASK_MARKET, (question, answer) -> {
-            if (waiting.size() + running.size() < MAX_QUESTIONS) {
-                waiting.add(new Asked(question, answer, host.platform().nanos()));
-            } else {
-                answer.accept(failure("it has too many questions"));
-            }
-        });
+        turns = SearchTurns.of(host, "market-history");
+        host.mesh()
+                .onLongCall(
+                        MessageType.ASK_MARKET,
+                        (question, caller) -> waiting.add(new Asked(question, caller, host.platform().nanos())));
     }
 
     @Override
     public long step(long nowNanos) {
-        if (worker != null && worker.isHung()) {
-            Stream.concat(running.stream(), waiting.stream())
-                    .forEach(asked -> asked.answer.accept(failure("its archive does not answer")));
-            running.clear();
-            waiting.clear();
+        if (!waiting.isEmpty()) {
+            waiting.removeIf(asked -> start(asked, nowNanos));
         }
-        if (waiting.isEmpty()) {
-            return IDLE;
-        }
-        waiting.removeIf(asked -> start(asked, nowNanos));
-        return waiting.isEmpty() ? IDLE : nowNanos + POLL_NANOS;
+        long nextNanos = turns.step(nowNanos);
+        return waiting.isEmpty() ? nextNanos : nowNanos + POLL_NANOS;
     }
 
     /** Returns false while the question waits for the ledger to reach its stamp, and then its files. */
@@ -97,7 +126,7 @@ final class MarketHistorian implements Agent {
         Source source = host.source(ServiceNames.SETTLEMENT);
         Log log = source == null ? null : source.store().log();
         if (source == null || log == null || nowNanos - asked.askedNanos >= GIVE_UP_NANOS) {
-            asked.answer.accept(failure("it has no ledger to read now"));
+            asked.caller.answer(Question.failure("it has no ledger to read now"));
             return true;
         }
         if (asked.end < 0
@@ -112,34 +141,8 @@ final class MarketHistorian implements Agent {
             log.spill();
             return false;
         }
-        worker = worker != null ? worker : host.archiveWatch.newWorker("market-history");
-        running.add(asked);
-        worker.submit(() -> search(asked, log.segments()), out -> {
-            if (running.remove(asked)) {
-                asked.answer.accept(out);
-            }
-        });
+        asked.segments = log.segments();
+        turns.add(asked);
         return true;
-    }
-
-    private Encoder search(Asked asked, Segments segments) {
-        try {
-            MarketIndex.View view = index.view();
-            parts.catchUp(view, ledger.open(segments, archive::segments, Math.max(asked.end, view.end())));
-            Encoder out = new Encoder().code(Historian.Answer.FOUND);
-            MarketSearch.run(asked.query, parts, asked.asOfStamp).write(out);
-            parts.rest();
-            return out;
-        } catch (MarketFile.Damaged | LogFiles.Unreadable | UncheckedIOException | MalformedException e) {
-            if (e instanceof MarketFile.Damaged damaged) {
-                index.onDamaged(damaged.span);
-            }
-            parts.forget();
-            return failure(String.valueOf(e.getMessage()));
-        }
-    }
-
-    private static Encoder failure(String why) {
-        return new Encoder().code(Historian.Answer.FAILED).text(why);
     }
 }

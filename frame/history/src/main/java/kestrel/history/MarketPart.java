@@ -20,7 +20,7 @@ interface MarketPart {
     @Nullable
     PairSummary summary(int pair);
 
-    /** For a listing that traded in it. Null if the part does not keep that series, and otherwise valid until the next call. */
+    /** For a listing that traded in it. Null if the part does not keep that series, and otherwise valid until the thread's next call for any part. */
     @Nullable
     Decoder rows(int pair, Series series);
 

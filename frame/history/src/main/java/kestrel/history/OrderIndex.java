@@ -2,9 +2,11 @@ package kestrel.history;
 
 import java.io.UncheckedIOException;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import java.util.NavigableSet;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import kestrel.log.Entry;
 import kestrel.log.Folder;
 import kestrel.platform.DiskFile;
@@ -38,14 +40,18 @@ record OrderIndex(Folder folder, long segmentBytes) {
             read(file, position, 0, block);
             long end = Bytes.getLong(block, 0);
             long blocks = Bytes.getLong(block, Long.BYTES);
-            for (long account : accounts) {
-                for (long order : orders) {
-                    long hash = hash(position, account, order);
-                    read(file, position, blockOf(hash, blocks), block);
-                    if (IntStream.range(0, WORDS)
-                            .allMatch(word -> (Bytes.getLong(block, word * Long.BYTES) & bit(hash, word)) != 0)) {
-                        return position;
-                    }
+            long[] hashes = LongStream.of(accounts)
+                    .flatMap(account -> LongStream.of(orders).map(order -> hash(position, account, order)))
+                    .boxed()
+                    // In the file's order, which lets storage read ahead.
+                    .sorted(Comparator.comparingLong(hash -> blockOf(hash, blocks)))
+                    .mapToLong(Long::longValue)
+                    .toArray();
+            for (long hash : hashes) {
+                read(file, position, blockOf(hash, blocks), block);
+                if (IntStream.range(0, WORDS)
+                        .allMatch(word -> (Bytes.getLong(block, word * Long.BYTES) & bit(hash, word)) != 0)) {
+                    return position;
                 }
             }
             return end;

@@ -4,8 +4,10 @@ import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.LongStream;
 import kestrel.protocol.Decoder;
 import kestrel.protocol.Encoder;
 import kestrel.protocol.Side;
@@ -15,6 +17,7 @@ import kestrel.protocol.ledger.LedgerRecord;
 import kestrel.protocol.ledger.LedgerTrade;
 import kestrel.protocol.ledger.LedgerVisitor;
 import kestrel.protocol.ledger.TradeId;
+import kestrel.protocol.operate.ReverseTrade;
 
 /**
  * One page of the result of a {@link Search} in the ledger or another log, with the position from which the next page
@@ -32,6 +35,9 @@ public record Page(List<Found> entries, Map<Integer, Long> opening, long next, l
     static final int FULL_BYTES = 256 * 1024;
 
     static final int SMALL_BYTES = 16 * 1024;
+    /** So that the list's array stays in the young generation. */
+    static final int MAX_ENTRIES = 8192;
+
     static final int MAX_READ_BYTES = 64 << 20;
 
     Page(List<Found> entries, Map<Integer, Long> opening, boolean last, long reached) {
@@ -55,6 +61,33 @@ public record Page(List<Found> entries, Map<Integer, Long> opening, long next, l
         entries.forEach(entry -> reader.wrap(entry.read()).visit(entry.stamp, visitor));
     }
 
+    /** The stamp of the first entry that has a trade. */
+    OptionalLong oldestTrade() {
+        LongStream.Builder stamps = LongStream.builder();
+        LedgerReader reader = new LedgerReader();
+        for (Found entry : entries) {
+            for (reader.wrap(entry.read()); reader.hasNext(); ) {
+                if (reader.next() == LedgerRecord.TRADE) {
+                    stamps.add(entry.stamp);
+                    break;
+                }
+            }
+        }
+        return stamps.build().min();
+    }
+
+    /** For a page of {@link Search#reversals}: the trades that were reversed in it. */
+    public Set<TradeId> reversals() {
+        Set<TradeId> all = new LinkedHashSet<>(reversed);
+        forEachRecord((_, _, record) -> {
+            ReverseTrade reversal = record.reversal();
+            if (reversal != null) {
+                all.add(reversal.trade());
+            }
+        });
+        return all;
+    }
+
     /** With those of its trades marked that are among all the reversed ones. */
     Page marking(Set<TradeId> all) {
         if (all.isEmpty()) {
@@ -66,7 +99,7 @@ public record Page(List<Found> entries, Map<Integer, Long> opening, long next, l
                 marked.add(TradeId.of(record.trade));
             }
         });
-        return new Page(entries, opening, next, reached, marked);
+        return marked.isEmpty() ? this : new Page(entries, opening, next, reached, marked);
     }
 
     /** The account's side of this page's trades, in the page's order. */

@@ -18,7 +18,7 @@ import kestrel.replication.FeedbackCursors;
  * Finds the slices of a funds log, archive included, that hold a request for an order, or that are for one lane. It passes over what has expired or is
  * missing, and says so with an {@link Page.Found#isGap empty entry}, whose stamp is the first after that.
  */
-public final class RequestSearch {
+public final class RequestSearch implements PageSearch {
     private final Search search;
     private final LogFiles log;
     private final BatchReader batch = new BatchReader();
@@ -28,10 +28,16 @@ public final class RequestSearch {
     private final List<Page.Found> found = new ArrayList<>();
     private long foundBytes;
     private boolean mentioned;
+    private final long start;
+    private long position;
+    private boolean afterGap;
+    private boolean ended;
 
     RequestSearch(Search search, LogFiles log) {
         this.search = search;
         this.log = log;
+        start = search.fromStamp() == 0 ? search.position() : log.seek(search.position(), search.fromStamp());
+        position = start;
     }
 
     /** Hands over the requests for the search's order that a slice holds. Each is valid only during its call. */
@@ -50,35 +56,49 @@ public final class RequestSearch {
         return request.order() == id || (isAmendment && request.clientOrderId == id);
     }
 
-    Page run() {
-        long position = search.fromStamp() == 0 ? search.position() : log.seek(search.position(), search.fromStamp());
-        long stop = position + Page.MAX_READ_BYTES;
-        boolean afterGap = false;
-        while (position < log.end() && (afterGap || (position < stop && foundBytes < Page.FULL_BYTES))) {
-            Entry entry;
-            try {
-                entry = log.at(position, LogFiles.BULK_BYTES);
-            } catch (LogFiles.Unreadable unreadable) {
-                position = log.fileAfter(position).orElseThrow(() -> unreadable);
-                afterGap = true;
-                continue;
+    @Override
+    public boolean advance(boolean isDue) {
+        if (ended || position >= log.end() || (!afterGap && (isFull() || (isDue && position > search.position())))) {
+            if (afterGap) {
+                found.add(new Page.Found(search.toStamp(), new Encoder(0)));
             }
-            if (afterGap && entry.stamp() > search.fromStamp()) {
-                found.add(new Page.Found(entry.stamp(), new Encoder(0)));
-            }
-            afterGap = false;
-            if (entry.stamp() >= search.toStamp()) {
-                return new Page(found, Map.of(), true, position);
-            }
+            return false;
+        }
+        do {
+            readNext();
+        } while (!ended && !isFull() && log.hasInMemory(position));
+        return true;
+    }
+
+    @Override
+    public Page page() {
+        return new Page(found, Map.of(), ended || position >= log.end(), position);
+    }
+
+    private boolean isFull() {
+        return position - start >= Page.MAX_READ_BYTES || foundBytes >= Page.FULL_BYTES || found.size() >= Page.MAX_ENTRIES;
+    }
+
+    private void readNext() {
+        Entry entry;
+        try {
+            entry = log.at(position, LogFiles.BULK_BYTES);
+        } catch (LogFiles.Unreadable unreadable) {
+            position = log.fileAfter(position).orElseThrow(() -> unreadable);
+            afterGap = true;
+            return;
+        }
+        if (afterGap && entry.stamp() > search.fromStamp()) {
+            found.add(new Page.Found(entry.stamp(), new Encoder(0)));
+        }
+        afterGap = false;
+        ended = entry.stamp() >= search.toStamp();
+        if (!ended) {
             if (entry.stamp() >= search.fromStamp()) {
                 searchBatch(entry);
             }
             position = entry.end();
         }
-        if (afterGap) {
-            found.add(new Page.Found(search.toStamp(), new Encoder(0)));
-        }
-        return new Page(found, Map.of(), position >= log.end(), position);
     }
 
     private void searchBatch(Entry entry) {
@@ -105,6 +125,6 @@ public final class RequestSearch {
 
     private void add(Entry entry, Decoder bytes) {
         foundBytes += Long.BYTES + bytes.remaining();
-        found.add(new Page.Found(entry.stamp(), new Encoder(0).raw(bytes)));
+        found.add(new Page.Found(entry.stamp(), LargeBuffers.copyOf(bytes)));
     }
 }

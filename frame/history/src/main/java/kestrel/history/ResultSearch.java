@@ -12,7 +12,7 @@ import kestrel.protocol.client.Accounts;
  * Finds the entries of a shard's log, archive included, that have events of an order or of some accounts. It passes over what has expired
  * or is missing, and says so as a {@link RequestSearch} does.
  */
-final class ResultSearch {
+final class ResultSearch implements PageSearch {
     /** What a look-up in the index counts as. */
     static final int LOOK_UP_BYTES = 16 * 1024;
     /** Less than for the ledger, since a process may be asked about dozens of shards at once. */
@@ -27,7 +27,12 @@ final class ResultSearch {
     private final LongPredicate accounts;
     private final OrderEvents.Filter wanted;
     private final long fullBytes;
+    private final Frontier<OrderSkips.Part> skips;
+    private long position;
     private long foundBytes;
+    private long readBytes;
+    private boolean afterGap;
+    private boolean ended;
     private boolean isWanted;
 
     ResultSearch(Search search, LogFiles log, OrderIndex index, SkippedRanges lacks) {
@@ -42,61 +47,73 @@ final class ResultSearch {
             isWanted = isWanted || (accounts.test(account) && (!isOfOrder || order == search.id()));
             return false;
         };
+        position = search.position() == 0 && search.fromStamp() > 0 ? log.seek(0, search.fromStamp()) : search.position();
+        skips = (isOfOrder
+                        ? OrderSkips.forwards(log, index, Accounts.range(search.owner(), search.owner()), search.id())
+                        : OrderSkips.forwards(log, index, search.accounts(), OrderIndex.ANY_ORDER))
+                .from(position);
     }
 
-    Page run() {
-        long position =
-                search.position() == 0 && search.fromStamp() > 0 ? log.seek(0, search.fromStamp()) : search.position();
-        long lookedUp = -1;
-        boolean afterGap = false;
-        for (long readBytes = 0;
-                position < log.end() && (afterGap || (readBytes < MAX_READ_BYTES && foundBytes < fullBytes)); ) {
-            if (!afterGap && position / index.segmentBytes() > lookedUp) {
-                lookedUp = position / index.segmentBytes();
-                position = skip(position);
-                readBytes += LOOK_UP_BYTES;
-                continue;
+    @Override
+    public boolean advance(boolean isDue) {
+        if (ended || position >= log.end() || (!afterGap && (isFull() || (isDue && position > search.position())))) {
+            if (afterGap) {
+                found.add(new Page.Found(search.toStamp(), new Encoder(0)));
             }
-            Entry entry;
-            try {
-                entry = log.at(position, Math.clamp(readBytes, LOOK_UP_BYTES, LogFiles.BULK_BYTES));
-            } catch (LogFiles.Unreadable unreadable) {
-                lacks.add(position, log);
-                position = log.fileAfter(position).orElseThrow(() -> unreadable);
-                afterGap = true;
-                continue;
-            }
-            if (afterGap && entry.stamp() > search.fromStamp()) {
-                found.add(new Page.Found(entry.stamp(), new Encoder(0)));
-            }
-            if (entry.stamp() >= search.toStamp()) {
-                return new Page(found, Map.of(), true, position);
-            }
-            if (!afterGap) {
-                take(entry);
-                readBytes += entry.end() - position;
-                position = entry.end();
-            }
-            afterGap = false;
+            return false;
         }
-        if (afterGap) {
-            found.add(new Page.Found(search.toStamp(), new Encoder(0)));
+        OrderSkips.Part next = skips.first();
+        long unskipped =
+                switch (next) {
+                    case null -> log.end();
+                    case OrderSkips.Closed closed -> closed.first() * index.segmentBytes();
+                    case OrderSkips.Skip skip -> skip.from();
+                };
+        if (afterGap || position < unskipped) {
+            do {
+                readNext();
+            } while (!ended && !isFull() && position < unskipped && log.hasInMemory(position));
+        } else if (next instanceof OrderSkips.Skip skip) {
+            position = Math.max(position, skip.to());
+            skips.dropFirst();
+        } else {
+            skips.openSeveral();
+            readBytes += LOOK_UP_BYTES;
         }
-        return new Page(found, Map.of(), position >= log.end(), position);
+        return true;
     }
 
-    private long skip(long position) {
-        long end = search.topic() == Search.Topic.ORDER
-                ? index.skip(position, new long[] {search.owner()}, new long[] {search.id()})
-                : search.hasManyAccounts()
-                        ? position
-                        : index.skip(
-                                position,
-                                search.accounts().slices().stream()
-                                        .flatMapToLong(Accounts.Slice::members)
-                                        .toArray(),
-                                new long[] {OrderIndex.ANY_ORDER});
-        return end <= log.end() ? end : position;
+    @Override
+    public Page page() {
+        return new Page(found, Map.of(), ended || position >= log.end(), position);
+    }
+
+    private boolean isFull() {
+        return (readBytes >= MAX_READ_BYTES && position > search.position())
+                || foundBytes >= fullBytes
+                || found.size() >= Page.MAX_ENTRIES;
+    }
+
+    private void readNext() {
+        Entry entry;
+        try {
+            entry = log.at(position, Math.clamp(readBytes, LOOK_UP_BYTES, LogFiles.BULK_BYTES));
+        } catch (LogFiles.Unreadable unreadable) {
+            lacks.add(position, log);
+            position = log.fileAfter(position).orElseThrow(() -> unreadable);
+            afterGap = true;
+            return;
+        }
+        if (afterGap && entry.stamp() > search.fromStamp()) {
+            found.add(new Page.Found(entry.stamp(), new Encoder(0)));
+        }
+        ended = entry.stamp() >= search.toStamp();
+        if (!ended && !afterGap) {
+            take(entry);
+            readBytes += entry.end() - position;
+            position = entry.end();
+        }
+        afterGap = false;
     }
 
     private void take(Entry entry) {
@@ -106,7 +123,7 @@ final class ResultSearch {
         }
         if (isWanted) {
             foundBytes += entry.payload().remaining();
-            found.add(new Page.Found(entry.stamp(), new Encoder(0).raw(entry.payload())));
+            found.add(new Page.Found(entry.stamp(), LargeBuffers.copyOf(entry.payload())));
         }
     }
 }

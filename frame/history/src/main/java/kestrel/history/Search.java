@@ -17,6 +17,7 @@ import kestrel.protocol.operate.RetireBatch;
  * @param endStamp no entry of the ledger is read from here on. Up to here, any may hold a long uncross's trades from before {@code toStamp}
  * @param accounts only for {@link Topic#FEED}, {@link Topic#GAP} and {@link Topic#EVENTS}
  * @param position where the search goes on from: zero, and then each page's {@link Page#next}
+ * @param keyId of the client that it is for, whose turns it takes. It is empty if a tool or a process asks for itself
  */
 public record Search(
         Topic topic,
@@ -26,7 +27,8 @@ public record Search(
         long toStamp,
         long endStamp,
         Accounts accounts,
-        long position) {
+        long position,
+        String keyId) {
     public enum Topic {
         /** Every record that posts to the account. */
         ACCOUNT,
@@ -58,8 +60,19 @@ public record Search(
         }
     }
 
+    /** How long a gateway waits for a page of an account's fills or closed orders. */
+    public static final long ACCOUNT_PATIENCE_NANOS = 5_000_000_000L;
+
     /** With more accounts than this, reading a stretch whole is as quick as looking each up. */
     private static final int MAX_LOOKED_UP = 256;
+
+    /** The id of a {@link Topic#FEED} that needs no marks, and of {@link Topic#OPERATIONS} for reversals alone. 0.7.0 ignores it, and gives more. */
+    private static final long LESS = 1;
+
+    private Search(
+            Topic topic, long owner, long id, long fromStamp, long toStamp, long endStamp, Accounts accounts, long position) {
+        this(topic, owner, id, fromStamp, toStamp, endStamp, accounts, position, "");
+    }
 
     /** Over all time. */
     public static Search of(Topic topic, long owner, long id) {
@@ -82,8 +95,19 @@ public record Search(
         return new Search(Topic.FEED, 0, 0, 0, Long.MAX_VALUE, Long.MAX_VALUE, accounts, 0);
     }
 
+    /** The same for the post-trade feed, which shows a reversal as a record, and so does not have its trade marked. */
+    public static Search postTrade(Accounts accounts) {
+        return new Search(Topic.FEED, 0, LESS, 0, Long.MAX_VALUE, Long.MAX_VALUE, accounts, 0);
+    }
+
+    /** Read its pages with {@link Page#reversals}. */
+    public static Search reversals() {
+        return of(Topic.OPERATIONS, 0, LESS);
+    }
+
     /**
-     * The account's latest trades, newest first, each as an entry of its own.
+     * The account's latest trades, newest first, each as an entry of its own. If the search names a key, its page may end early. None
+     * of the remaining trades then has a later stamp than its {@link Page#next}.
      *
      * @param newestStamp of the first entry to look at
      * @param skipped how many to leave out at the start
@@ -106,7 +130,16 @@ public record Search(
         return new Search(Topic.CLOSED, account, count, newestStamp, toStamp, toStamp, Accounts.none(), pair + 1L);
     }
 
-    boolean hasManyAccounts() {
+    /** Whether programs follow it as it grows. Such a search waits for none of the others. */
+    boolean isFeed() {
+        return topic == Topic.EVENTS || (topic == Topic.FEED && id == LESS);
+    }
+
+    boolean marksReversed() {
+        return !isFeed() && topic != Topic.GAP && topic != Topic.RETIRED_BATCH;
+    }
+
+    static boolean areMany(Accounts accounts) {
         return accounts.slices().stream()
                         .mapToLong(slice -> Math.min(slice.last() - slice.first(), MAX_LOOKED_UP) + 1)
                         .sum()
@@ -124,17 +157,21 @@ public record Search(
     }
 
     public Search between(long from, long to) {
-        return new Search(topic, owner, id, from, to, topic == Topic.GAP ? to : endStamp, accounts, position);
+        return new Search(topic, owner, id, from, to, topic == Topic.GAP ? to : endStamp, accounts, position, keyId);
     }
 
     /** As if the log ended just before this stamp. */
     public Search before(long stamp) {
         return new Search(
-                topic, owner, id, fromStamp, Math.min(toStamp, stamp), Math.min(endStamp, stamp), accounts, position);
+                topic, owner, id, fromStamp, Math.min(toStamp, stamp), Math.min(endStamp, stamp), accounts, position, keyId);
     }
 
     public Search from(long next) {
-        return new Search(topic, owner, id, fromStamp, toStamp, endStamp, accounts, next);
+        return new Search(topic, owner, id, fromStamp, toStamp, endStamp, accounts, next, keyId);
+    }
+
+    public Search forKey(String key) {
+        return new Search(topic, owner, id, fromStamp, toStamp, endStamp, accounts, position, key);
     }
 
     public void write(Encoder out) {
@@ -143,6 +180,18 @@ public record Search(
             accounts.write(out);
         }
         out.varint(position);
+        writeKey(keyId, out);
+    }
+
+    /** At the very end of a question, where 0.7.0 neither writes nor reads anything. */
+    static void writeKey(String keyId, Encoder out) {
+        if (!keyId.isEmpty()) {
+            out.text(keyId);
+        }
+    }
+
+    static String readKey(Decoder in) {
+        return in.hasRemaining() ? in.text() : "";
     }
 
     static Search read(Decoder in) {
@@ -155,6 +204,7 @@ public record Search(
                 in.i64(),
                 in.i64(),
                 topic.hasAccounts() ? Accounts.read(in) : Accounts.none(),
-                in.varint());
+                in.varint(),
+                readKey(in));
     }
 }

@@ -65,12 +65,22 @@ class LedgerSearchTest {
     private final LogFiles files = new LogFiles();
     private LedgerIndex index = new LedgerIndex(indexFolder, "twin", SEGMENT_BYTES);
 
+    private boolean isDue;
+
     @Test
     void everySearchFindsWhatTheLedgerHoldsWithOrWithoutTheIndex() {
         writeLedger(1);
         requireRightAnswers();
         indexAll();
         assertThat(disk.list("index")).hasSizeGreaterThan(5);
+        requireRightAnswers();
+    }
+
+    @Test
+    void pagesThatEndAsEarlyAsTheyCanAddUpToTheSameAnswers() {
+        writeLedger(1);
+        indexAll();
+        isDue = true;
         requireRightAnswers();
     }
 
@@ -172,7 +182,7 @@ class LedgerSearchTest {
             indexAll();
         }
         ReversedTrades reversed = new ReversedTrades();
-        LongFunction<Set<TradeId>> since = stamp -> reversed.since(stamp, files, index, new StretchReader(indexFolder));
+        LongFunction<Set<TradeId>> since = stamp -> reversed.since(stamp, files, index);
 
         require(Search.of(Search.Topic.ACCOUNT, BUSY, 0).between(afterGap, Long.MAX_VALUE));
         require(Search.feedOf(Accounts.modulo(7, 3)).between(afterGap, Long.MAX_VALUE));
@@ -229,7 +239,7 @@ class LedgerSearchTest {
                     .map(Written::stamp)
                     .toList();
             Search search = Search.retirementsOf(new RetireBatch.Digest(-7, id));
-            Page page = new LedgerSearch(search, files, index, new StretchReader(indexFolder)).run();
+            Page page = new LedgerSearch(search, files, index).run();
             Retirements known = BatchFinder.extend(Retirements.NONE, page);
 
             assertThat(page.next()).isEqualTo(Page.END);
@@ -303,13 +313,16 @@ class LedgerSearchTest {
     }
 
     private void requireLatest(long account, int count, long newestStamp, long skipped) {
-        Page page = new LatestTrades(
-                        Search.latest(account, count, newestStamp, skipped, Long.MAX_VALUE),
-                        files,
-                        index,
-                        new StretchReader(indexFolder))
-                .run();
-        assertThat(page.fillsOf(account))
+        List<Fill> fills = new ArrayList<>();
+        for (long newest = newestStamp, given = skipped; newest != Page.END; ) {
+            Search search = Search.latest(account, count - fills.size(), newest, given, Long.MAX_VALUE);
+            Page page = run(new LatestTrades(search.forKey("key"), files, index));
+            fills.addAll(page.fillsOf(account));
+            given = (page.next() == newest ? given : 0)
+                    + page.entries().stream().filter(entry -> entry.stamp() == page.next()).count();
+            newest = page.next();
+        }
+        assertThat(fills)
                 .map(Fill::tradeSeq)
                 .isEqualTo(written.reversed().stream()
                         .filter(record -> record.kind == LedgerRecord.TRADE && record.stamp <= newestStamp)
@@ -325,8 +338,7 @@ class LedgerSearchTest {
         Map<Integer, Long> opening = new TreeMap<>();
         for (long next = 0; next != Page.END; ) {
             Encoder sent = new Encoder();
-            new LedgerSearch(search.from(next), files, index, new StretchReader(indexFolder))
-                    .run()
+            run(new LedgerSearch(search.from(next), files, index))
                     .write(sent);
             Page page = Page.read(new Decoder().wrap(sent));
             page.opening().forEach((asset, units) -> opening.merge(asset, units, Long::sum));
@@ -348,6 +360,13 @@ class LedgerSearchTest {
                             .mapToLong(Posting::units)
                             .sum());
         }
+    }
+
+    private Page run(PageSearch search) {
+        while (search.advance(isDue)) {
+            // To the page's end.
+        }
+        return search.page();
     }
 
     private static boolean matches(Search search, Written record) {

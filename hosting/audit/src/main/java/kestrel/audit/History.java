@@ -50,9 +50,6 @@ public final class History implements AutoCloseable {
     /** Market history does without funds after this, and is then as new as the ledger happens to be. */
     private static final long MARKET_STAMP_MILLIS = 200;
 
-    /** Longer than a twin waits for its ledger. */
-    private static final long MARKET_ANSWER_MILLIS = 2000;
-
     /** What a twin said: a page, or why it has none. */
     private record Said(@Nullable Page page, String problem, long watermark) {
         Said(@Nullable Page page, String problem) {
@@ -150,7 +147,7 @@ public final class History implements AutoCloseable {
             });
         }
         return isDecided
-                .completeOnTimeout(true, MARKET_ANSWER_MILLIS, TimeUnit.MILLISECONDS)
+                .completeOnTimeout(true, MarketQuery.PATIENCE_MILLIS, TimeUnit.MILLISECONDS)
                 .thenApply(_ ->
                         said.stream().flatMap(Optional::stream).max(Comparator.comparingLong(MarketPage::asOfStamp)));
     }

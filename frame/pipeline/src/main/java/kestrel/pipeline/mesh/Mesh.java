@@ -5,6 +5,7 @@ import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import kestrel.pipeline.MaintenanceSchedule;
 import kestrel.pipeline.spec.ClusterSpec;
@@ -41,6 +42,37 @@ public final class Mesh implements Agent {
     @FunctionalInterface
     public interface CallHandler {
         void onCall(Decoder question, Consumer<Encoder> answer);
+    }
+
+    /** Who has made a {@link Link#call}. */
+    public interface Caller {
+        String peer();
+
+        /** False once the call's connection has closed. */
+        boolean isWaiting();
+
+        /** Once at most. */
+        void answer(Encoder answer);
+    }
+
+    private record Call(Link from, int generation, long id) implements Caller {
+        @Override
+        public String peer() {
+            return from.peer();
+        }
+
+        @Override
+        public boolean isWaiting() {
+            return from.isOpen() && from.generation() == generation;
+        }
+
+        @Override
+        public void answer(Encoder answer) {
+            if (isWaiting()) {
+                from.begin(MessageType.REPLY).varint(id).raw(answer);
+                from.send();
+            }
+        }
     }
 
     private final Platform platform;
@@ -244,16 +276,12 @@ public final class Mesh implements Agent {
     }
 
     public void onCall(MessageType type, CallHandler handler) {
-        on(type, (from, message) -> {
-            long id = message.varint();
-            int generation = from.generation();
-            handler.onCall(message, answer -> {
-                if (from.generation() == generation) {
-                    from.begin(MessageType.REPLY).varint(id).raw(answer);
-                    from.send();
-                }
-            });
-        });
+        onLongCall(type, (question, caller) -> handler.onCall(question, caller::answer));
+    }
+
+    /** The same, for work that should stop if its caller has gone. */
+    public void onLongCall(MessageType type, BiConsumer<Decoder, Caller> handler) {
+        on(type, (from, message) -> handler.accept(message, new Call(from, from.generation(), message.varint())));
     }
 
     /** Told whenever any link opens or closes. */

@@ -65,9 +65,10 @@ public final class Historian implements Agent {
         this.host = host;
         this.archive = archive;
         this.indexFolder = indexFolder;
-        index = new LedgerIndex(indexFolder, host.mesh().self(), host.tuning().get(Setting.SEGMENT_BYTES));
-        MarketIndex marketIndex = new MarketIndex(indexFolder, host.mesh().self(), index);
-        ledgerIndexer = new LedgerIndexer(host, archive, index, marketIndex, failedReads);
+        Drafts drafts = draftsIn(indexFolder.path());
+        index = new LedgerIndex(drafts, host.tuning().get(Setting.SEGMENT_BYTES));
+        MarketIndex marketIndex = new MarketIndex(drafts, index);
+        ledgerIndexer = new LedgerIndexer(host, archive, drafts, index, marketIndex, failedReads);
         market = new MarketHistorian(
                 host, archive, marketIndex, new LogFiles().telling(failedReads.of(ServiceNames.SETTLEMENT)));
         checkpoints =
@@ -141,7 +142,7 @@ public final class Historian implements Agent {
                 : recordOf(asked.service);
         LogFiles log = new LogFiles()
                 .telling(failedReads.of(asked.service))
-                .open(Objects.requireNonNull(asked.segments), (record == null ? archive : record.archive())::segments, asked.end);
+                .open(Objects.requireNonNull(asked.segments), record == null ? archive : record.archive(), asked.end);
         if (record != null) {
             return switch (search.topic()) {
                 case CHECKPOINT -> new PageSearch.Done(checkpoints.read(asked.service, search));
@@ -164,8 +165,15 @@ public final class Historian implements Agent {
                 _ -> new ShardRecord(
                         archive.beside(shard),
                         new OrderIndex(
-                                new Folder(indexFolder.disk(), shard + "-index", indexFolder.clusterId()),
+                                draftsIn(shard + "-index"),
                                 host.tuning().get(Setting.SEGMENT_BYTES))));
+    }
+
+    private Drafts draftsIn(String path) {
+        return new Drafts(
+                new Folder(indexFolder.disk(), path, indexFolder.clusterId()),
+                host.mesh().self(),
+                host.tuning()::hasArchiveRoom);
     }
 
     private final class Asked extends Question {

@@ -148,20 +148,30 @@ final class LatestTrades implements PageSearch {
 
     private List<Part> open(Part part) {
         if (part instanceof Indexed indexed) {
-            return indexed.stretch.firstStamp() > search.fromStamp() ? List.of() : lookUp(indexed.stretch, indexed.to);
+            Stretch stretch = indexed.stretch;
+            try {
+                return stretch.firstStamp() > search.fromStamp()
+                        ? List.of()
+                        : stretch.level() == 0 ? openLeaf(stretch, indexed.to) : openMerged(stretch, indexed.to);
+            } catch (MalformedException | MergedFile.Damaged _) {
+                index.onDamaged(stretch);
+                return List.of(new Whole(stretch.from(), indexed.to));
+            }
         }
         return List.of(read(((Entries) part).positions));
     }
 
-    private List<Part> lookUp(Stretch stretch, long to) {
-        Longs all;
-        try {
-            all = index.reader()
-                    .positions(stretch, Stretch.hash(stretch.from(), Stretch.Key.ACCOUNT, search.owner(), 0));
-        } catch (MalformedException _) {
-            index.onDamaged(stretch);
-            return List.of(new Whole(stretch.from(), to));
-        }
+    private List<Part> openMerged(Stretch stretch, long to) {
+        return index.lookUp(stretch, (head, file) -> head.partsAmong(file.partsWith(Row.Kind.ACCOUNT, search.owner(), 0, Row::hasIds)))
+                .reversed()
+                .stream()
+                .filter(part -> part.from() < to && part.firstStamp() <= search.fromStamp())
+                .<Part>map(part -> new Indexed(part, Math.min(to, part.to().position())))
+                .toList();
+    }
+
+    private List<Part> openLeaf(Stretch stretch, long to) {
+        Longs all = index.reader().positions(stretch, Stretch.hash(stretch.from(), Stretch.Key.ACCOUNT, search.owner(), 0));
         int last = all.countWhile(position -> position < to
                 && (stretch.lastStamp() <= search.fromStamp()
                         || ledger.at(position, LedgerSearch.PROBE_BYTES).stamp() <= search.fromStamp()));

@@ -2,6 +2,7 @@ package kestrel.history;
 
 import java.io.UncheckedIOException;
 import java.util.List;
+import java.util.function.BiConsumer;
 import kestrel.log.Archive;
 import kestrel.log.Log;
 import kestrel.log.Segments;
@@ -13,37 +14,45 @@ import kestrel.platform.Worker;
 import kestrel.protocol.MalformedException;
 import org.jspecify.annotations.Nullable;
 
-/** Keeps the {@link LedgerIndex} and the {@link MarketIndex} up to date, one file at a time, on a worker. */
+/**
+ * Keeps the {@link LedgerIndex} and the {@link MarketIndex} up to date, one file at a time, on a worker. The ledger's end comes first, so
+ * that an old ledger which has yet to be merged keeps no search of recent entries waiting.
+ */
 final class LedgerIndexer {
-    private static final long INDEX_CHECK_NANOS = 500_000_000;
+    private static final long CHECK_NANOS = 500_000_000;
+
+    /** A merge may read hundreds of megabytes before it fails. */
+    private static final long MERGE_RETRY_NANOS = 10_000_000_000L;
 
     private final Host host;
     private final Archive archive;
     private final LedgerIndex index;
     private final MarketIndex marketIndex;
-    /** It belongs to the worker. */
-    private final LogFiles indexed;
+    private final LedgerMerger merger;
 
-    private @Nullable Worker indexer;
-    private long indexAt;
+    /** It belongs to the worker. */
+    private final LogFiles files;
+
+    private @Nullable Worker worker;
+    private long dueAt;
+    private long mergeAt;
     private boolean failing;
 
-    LedgerIndexer(Host host, Archive archive, LedgerIndex index, MarketIndex marketIndex, FailedReads failedReads) {
+    LedgerIndexer(
+            Host host, Archive archive, Drafts drafts, LedgerIndex index, MarketIndex marketIndex, FailedReads failedReads) {
         this.host = host;
         this.archive = archive;
         this.index = index;
         this.marketIndex = marketIndex;
-        indexed = new LogFiles().telling(failedReads.of(ServiceNames.SETTLEMENT));
+        merger = new LedgerMerger(drafts, index);
+        files = new LogFiles().telling(failedReads.of(ServiceNames.SETTLEMENT));
     }
 
     void step(long nowNanos) {
-        if (nowNanos >= indexAt) {
-            extendIndex(nowNanos);
+        if (nowNanos < dueAt) {
+            return;
         }
-    }
-
-    private void extendIndex(long nowNanos) {
-        indexAt = nowNanos + INDEX_CHECK_NANOS;
+        dueAt = nowNanos + CHECK_NANOS;
         Source source = host.source(ServiceNames.SETTLEMENT);
         Log log = source == null ? null : source.store().log();
         if (source == null || log == null) {
@@ -56,36 +65,38 @@ final class LedgerIndexer {
         if (!marketIndex.gaps().isEmpty() && !source.store().confirmsLack(marketIndex.gaps())) {
             marketIndex.retryGaps();
         }
-        if (!index.hasWork(log.stored()) && !marketIndex.hasWork()) {
-            return;
+        if (index.hasWork(log.stored())) {
+            submit(source, log, index.stuckAt(), index::work, () -> {});
+        } else if (marketIndex.hasWork()) {
+            submit(source, log, marketIndex.stuckAt(), marketIndex::work, () -> {});
+        } else if (merger.hasWork() && nowNanos >= mergeAt) {
+            submit(source, log, merger.stuckAt(), merger::work, () -> mergeAt = host.platform().nanos() + MERGE_RETRY_NANOS);
         }
-        if (indexer == null) {
-            indexer = host.platform().newWorker("ledger-index");
-        }
+    }
+
+    private void submit(Source source, Log log, long stuckAt, BiConsumer<LogFiles, Boolean> work, Runnable onFailure) {
+        worker = worker != null ? worker : host.platform().newWorker("ledger-index");
+        dueAt = Agent.IDLE;
+        Segments segments = log.segments();
         long stored = log.stored();
-        indexAt = Agent.IDLE;
-        boolean isOfMarket = !index.hasWork(stored);
-        long stuckAt = isOfMarket ? marketIndex.stuckAt() : index.stuckAt();
         boolean isLost = stuckAt != LedgerIndex.NOWHERE && source.store().confirmsLack(List.of(stuckAt));
-        indexer.submit(() -> indexOnce(log.segments(), stored, isOfMarket, isLost), failure -> {
-            indexAt = failure.isEmpty() ? 0 : host.platform().nanos() + INDEX_CHECK_NANOS;
-            if (!failing && !failure.isEmpty()) {
-                host.platform().note("cannot index the ledger, so searches will be slow until that works: " + failure);
+        worker.submit(() -> attempt(() -> work.accept(files.open(segments, archive, stored), isLost)), failure -> {
+            dueAt = failure.isEmpty() ? 0 : host.platform().nanos() + CHECK_NANOS;
+            if (!failure.isEmpty()) {
+                onFailure.run();
+                if (!failing) {
+                    host.platform().note("cannot index the ledger, so searches will be slow until that works: " + failure);
+                }
             }
             failing = !failure.isEmpty();
         });
     }
 
-    private String indexOnce(Segments segments, long stored, boolean isOfMarket, boolean isLost) {
+    private static String attempt(Runnable work) {
         try {
-            LogFiles ledger = indexed.open(segments, archive::segments, stored);
-            if (isOfMarket) {
-                marketIndex.work(ledger, isLost);
-            } else {
-                index.work(ledger, isLost);
-            }
+            work.run();
             return "";
-        } catch (LogFiles.Unreadable | UncheckedIOException | MalformedException e) {
+        } catch (LogFiles.Unreadable | MergedFile.Damaged | UncheckedIOException | MalformedException e) {
             return String.valueOf(e.getMessage());
         }
     }

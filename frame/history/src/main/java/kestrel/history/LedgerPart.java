@@ -1,14 +1,17 @@
 package kestrel.history;
 
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import kestrel.protocol.MalformedException;
 import kestrel.protocol.client.Accounts;
+import kestrel.protocol.ledger.TradeId;
 
 /** A part of the ledger that a {@link LedgerSearch} has ahead of it. What lies between two holds nothing that the search wants. */
 sealed interface LedgerPart {
@@ -26,6 +29,9 @@ sealed interface LedgerPart {
 
     /** It ends before a statement begins, and the index has the account's net postings, by asset. */
     record Summed(long from, long to, Map<Integer, Long> opening) implements LedgerPart {}
+
+    /** For a search of reversals, the index has all of it. */
+    record Reversals(long from, long to, Set<TradeId> trades) implements LedgerPart {}
 
     /** The search ends here. */
     record TooLate(long from) implements LedgerPart {}
@@ -58,7 +64,7 @@ sealed interface LedgerPart {
         private List<LedgerPart> open(Indexed part) {
             Stretch stretch = part.stretch;
             long to = stretch.to().position();
-            if (to > end) {
+            if (to > end && stretch.level() == 0) {
                 return List.of(new Whole(part.from, end));
             }
             if (stretch.firstStamp() >= search.endStamp()) {
@@ -69,18 +75,55 @@ sealed interface LedgerPart {
                     || (stretch.firstStamp() >= search.toStamp() && stretch.lastStamp() < search.endStamp())) {
                 return List.of();
             }
+            boolean isSummed = isEarlier && part.from == stretch.from() && to <= end && stretch.lastStamp() < search.endStamp();
             try {
-                Map<Integer, Long> sums = new TreeMap<>();
-                if (isEarlier
-                        && part.from == stretch.from()
-                        && index.reader().sums(stretch, search.owner(), (_, asset, units) -> sums.put(asset, units))) {
-                    return List.of(new Summed(part.from, to, sums));
-                }
-                return Search.areMany(search.accounts()) ? List.of(new Whole(part.from, to)) : entriesOf(part);
-            } catch (MalformedException _) {
+                return stretch.level() == 0
+                        ? openLeaf(part, isSummed)
+                        : index.lookUp(stretch, (head, file) -> openMerged(part, isSummed, head, file));
+            } catch (MalformedException | MergedFile.Damaged _) {
                 index.onDamaged(stretch);
-                return List.of(new Whole(part.from, to));
+                return List.of(new Whole(part.from, Math.min(to, end)));
             }
+        }
+
+        private List<LedgerPart> openMerged(Indexed part, boolean isSummed, MergedStretch head, MergedFile file) {
+            long to = part.stretch.to().position();
+            if (isSummed && head.unknown() == 0) {
+                Map<Integer, Long> sums = new TreeMap<>();
+                file.forEach(Row.Kind.SUM, search.owner(), search.owner(), row -> sums.put((int) row.second, row.low));
+                return List.of(new Summed(part.from, to, sums));
+            }
+            if (search.isOfReversals() && to <= end && head.unknown() == 0) {
+                Set<TradeId> trades = new HashSet<>();
+                file.forEach(Row.Kind.REVERSED, 0, Long.MAX_VALUE, row -> trades.add(new TradeId((int) row.first, row.second)));
+                return List.of(new Reversals(part.from, to, trades));
+            }
+            return head.partsAmong(wantedParts(file)).stream()
+                    .filter(smaller -> smaller.to().position() > part.from && smaller.from() < end)
+                    .<LedgerPart>map(smaller -> new Indexed(Math.max(part.from, smaller.from()), smaller))
+                    .toList();
+        }
+
+        private int wantedParts(MergedFile file) {
+            long owner = search.owner();
+            return switch (search.topic()) {
+                case FEED, GAP ->
+                    file.partsWith(Row.Kind.OPERATIONS, 0, 0, _ -> true) | file.partsWith(search.accounts(), _ -> true);
+                case OPERATIONS -> file.partsWith(Row.Kind.OPERATIONS, 0, 0, _ -> true);
+                case RETIRED_BATCH -> file.partsWith(Row.Kind.RETIRED_BATCH, owner, search.id(), _ -> true);
+                case TRADE -> file.partsWith(Row.Kind.TRADES, owner, 0, row -> row.covers(search.id()));
+                case ORDER -> file.partsWith(Row.Kind.ACCOUNT, owner, 0, row -> row.covers(search.id()));
+                default -> file.partsWith(Row.Kind.ACCOUNT, owner, 0, _ -> true);
+            };
+        }
+
+        private List<LedgerPart> openLeaf(Indexed part, boolean isSummed) {
+            long to = part.stretch.to().position();
+            Map<Integer, Long> sums = new TreeMap<>();
+            if (isSummed && index.reader().sums(part.stretch, search.owner(), (_, asset, units) -> sums.put(asset, units))) {
+                return List.of(new Summed(part.from, to, sums));
+            }
+            return Search.areMany(search.accounts()) ? List.of(new Whole(part.from, to)) : entriesOf(part);
         }
 
         private List<LedgerPart> entriesOf(Indexed part) {

@@ -2,8 +2,10 @@ package kestrel.history;
 
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import kestrel.log.Entry;
 import kestrel.protocol.Decoder;
@@ -13,6 +15,7 @@ import kestrel.protocol.ledger.LedgerRecord;
 import kestrel.protocol.ledger.LedgerTrade;
 import kestrel.protocol.ledger.LedgerWriter;
 import kestrel.protocol.ledger.PostingSink;
+import kestrel.protocol.ledger.TradeId;
 import kestrel.protocol.operate.RetireBatch;
 import org.jspecify.annotations.Nullable;
 
@@ -29,6 +32,7 @@ final class LedgerSearch implements PageSearch {
     private final LedgerWriter writer = new LedgerWriter();
     private final List<Page.Found> found = new ArrayList<>();
     private final Map<Integer, Long> opening = new TreeMap<>();
+    private final Set<TradeId> reversed = new HashSet<>();
     private final PostingSink open = this::open;
     private final PostingSink notice = this::notice;
     private final int fullBytes;
@@ -75,7 +79,7 @@ final class LedgerSearch implements PageSearch {
 
     @Override
     public Page page() {
-        return new Page(found, opening, ended || position >= ledger.end(), position);
+        return new Page(found, opening, ended || position >= ledger.end() ? Page.END : position, position, reversed);
     }
 
     private void goThrough(LedgerPart part) {
@@ -86,6 +90,11 @@ final class LedgerSearch implements PageSearch {
             case LedgerPart.Summed summed -> {
                 summed.opening().forEach((asset, units) -> open(search.owner(), asset, units));
                 position = summed.to();
+                ahead.dropFirst();
+            }
+            case LedgerPart.Reversals reversals -> {
+                reversed.addAll(reversals.trades());
+                position = reversals.to();
                 ahead.dropFirst();
             }
             case LedgerPart.TooLate _ -> ended = true;

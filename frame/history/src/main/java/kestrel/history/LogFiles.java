@@ -12,6 +12,7 @@ import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import kestrel.log.Archive;
 import kestrel.log.Block;
 import kestrel.log.Cursor;
 import kestrel.log.Entry;
@@ -49,6 +50,7 @@ final class LogFiles {
     private Object opening = new Object();
     private @Nullable Segments own;
     private Supplier<@Nullable Segments> archive = () -> null;
+    private Supplier<@Nullable Segments> firstListing = () -> null;
     private volatile @Nullable Segments archived;
     private LongConsumer onUnreadable = _ -> {};
     private long end;
@@ -57,9 +59,17 @@ final class LogFiles {
     LogFiles open(Segments segments, Supplier<@Nullable Segments> archiveNow, long stored) {
         own = segments;
         archive = archiveNow;
+        firstListing = archiveNow;
         archived = null;
         end = stored;
         opening = new Object();
+        return this;
+    }
+
+    /** The same, with no wait for a long archive to be listed again unless a read fails. */
+    LogFiles open(Segments segments, Archive stored, long storedEnd) {
+        open(segments, stored::segments, storedEnd);
+        firstListing = stored::recentSegments;
         return this;
     }
 
@@ -80,13 +90,13 @@ final class LogFiles {
 
     /** The same, or the position if a file starts there. */
     OptionalLong fileFrom(long position) {
-        listArchive();
+        listArchiveFor(position);
         return fileAfter(position - 1);
     }
 
     /** Of the last file that starts before a position. */
     OptionalLong fileBefore(long position) {
-        listArchive();
+        listArchiveFor(position - 1);
         return nearest(starts -> starts.lower(position)).max();
     }
 
@@ -97,9 +107,9 @@ final class LogFiles {
                 .mapToLong(Long::longValue);
     }
 
-    private void listArchive() {
-        if (archived == null) {
-            archived = archive.get();
+    private void listArchiveFor(long position) {
+        if (archived == null && (own == null || own.starts().floor(position) == null)) {
+            archived = firstListing.get();
         }
     }
 
@@ -136,8 +146,10 @@ final class LogFiles {
 
     /** The start of a file from which to read for a stamp, or the position if that is later. */
     long seek(long position, long stamp) {
-        long found = position;
-        for (long low = position, high = end; low < high; ) {
+        // What is recent is found with no look at the archive.
+        Long ownStart = own == null ? null : own.starts().ceiling(position);
+        long found = ownStart != null && ownStart < end && startsBy(ownStart, stamp) ? ownStart : position;
+        for (long low = found, high = end; low < high; ) {
             long middle = (low + high) >>> 1;
             long start = fileFrom(middle).orElse(high);
             if (start < high && startsBy(start, stamp)) {
@@ -177,6 +189,7 @@ final class LogFiles {
             OptionalInt chain = !block.isEmpty() && block.end() == position
                     ? OptionalInt.of(block.chainAt(position))
                     : OptionalInt.empty();
+            listArchiveFor(position);
             if (!load(own, position, chain, wantedBytes) && !loadArchived(position, chain, wantedBytes)) {
                 // The segment may have moved there since the archive was listed.
                 archived = archive.get();

@@ -118,6 +118,11 @@ final class MarketFile implements MarketPart, AutoCloseable {
     }
 
     @Override
+    public boolean isLeaf() {
+        return span.isLeaf();
+    }
+
+    @Override
     public void close() {
         if (file != null) {
             file.close();

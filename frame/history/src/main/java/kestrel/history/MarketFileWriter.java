@@ -6,7 +6,6 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import kestrel.log.Folder;
-import kestrel.platform.DiskFile;
 import kestrel.protocol.Decoder;
 import kestrel.protocol.Encoder;
 import org.jspecify.annotations.Nullable;
@@ -31,8 +30,8 @@ final class MarketFileWriter {
         this.parts = parts;
     }
 
-    /** Twins that share the archive write the same contents, so it does not matter whose file stays. */
-    void write(Folder folder, String process) {
+    void write(Drafts drafts) {
+        Folder folder = drafts.folder();
         int pairLimit = parts.stream().mapToInt(MarketPart::pairLimit).max().orElseThrow();
         Map<Integer, Encoder> entries = new TreeMap<>();
         for (int pair = 0; pair < pairLimit; pair++) {
@@ -59,13 +58,11 @@ final class MarketFileWriter {
         MarketFile.addChecksum(directory, 0, span);
         Encoder head = MarketFile.header(folder, span, directory.size()).raw(directory);
 
-        String partial = folder.file(process + ".partial");
-        try (DiskFile file = folder.disk().create(partial)) {
-            file.write(0, head.array(), 0, head.size());
-            file.write(head.size(), series.array(), 0, series.size());
-            file.sync();
-        }
-        folder.disk().rename(partial, span.path(folder));
+        drafts.store(span.path(folder), draft -> {
+            draft.append(head);
+            draft.append(series);
+            draft.sync();
+        });
     }
 
     private @Nullable PairSummary sumUp(int pair) {
@@ -82,7 +79,7 @@ final class MarketFileWriter {
 
     /** Returns whether the file keeps them. */
     private boolean addTrades(int pair) {
-        if (span.children().isEmpty()) {
+        if (span.isLeaf()) {
             series.raw(Objects.requireNonNull(parts.getFirst().rows(pair, Series.TRADES)));
             return true;
         } else if (Objects.requireNonNull(sumUp(pair)).total.trades > MAX_ROWS) {
@@ -100,11 +97,11 @@ final class MarketFileWriter {
 
     /** Returns the same. */
     private boolean addCandles(int pair, Series kind) {
-        boolean isLeaf = span.children().isEmpty();
+        boolean isLeaf = span.isLeaf();
         Candles joined = new Candles(kind.widthMicros);
         for (MarketPart part : withTradesOf(pair)) {
             List<Candle> candles = part.candles(pair, kind);
-            if (candles == null && !part.children().isEmpty()) {
+            if (candles == null && !part.isLeaf()) {
                 return false;
             }
             (candles != null ? candles : part.candlesOfTrades(pair, kind, Set.of()))

@@ -65,10 +65,10 @@ final class MarketHistorian implements Agent {
         boolean work() {
             try {
                 MarketIndex.View view = index.view();
-                parts.catchUp(view, ledger.open(Objects.requireNonNull(segments), archive::segments, Math.max(end, view.end())));
+                parts.catchUp(view, ledger.open(Objects.requireNonNull(segments), archive, Math.max(end, view.end())));
                 page = MarketSearch.run(query, parts, asOfStamp);
                 parts.rest();
-            } catch (MarketFile.Damaged | LogFiles.Unreadable | UncheckedIOException | MalformedException e) {
+            } catch (MarketFile.Damaged | MergedFile.Damaged | LogFiles.Unreadable | UncheckedIOException | MalformedException e) {
                 if (e instanceof MarketFile.Damaged damaged) {
                     index.onDamaged(damaged.span);
                 }

@@ -22,7 +22,7 @@ final class MarketIndex {
     record View(long from, List<Span> roots, long end) {}
 
     private final Folder folder;
-    private final String process;
+    private final Drafts drafts;
     private final LedgerIndex stretches;
     private final Queue<Span> damaged = new ConcurrentLinkedQueue<>();
 
@@ -36,9 +36,9 @@ final class MarketIndex {
     private volatile long gapAt = LedgerIndex.NOWHERE;
     private volatile View view = new View(0, List.of(), 0);
 
-    MarketIndex(Folder folder, String process, LedgerIndex stretches) {
-        this.folder = folder;
-        this.process = process;
+    MarketIndex(Drafts drafts, LedgerIndex stretches) {
+        this.drafts = drafts;
+        folder = drafts.folder();
         this.stretches = stretches;
     }
 
@@ -86,7 +86,7 @@ final class MarketIndex {
             extend(ledger);
             stuckAt = LedgerIndex.NOWHERE;
         } catch (LogFiles.Unreadable gap) {
-            Stretch broken = stretches.at(gap.position);
+            Stretch broken = stretches.leafAt(gap.position);
             if (!isLost || gap.position != stuckAt || broken == null) {
                 stuckAt = gap.position;
                 throw gap;
@@ -110,7 +110,7 @@ final class MarketIndex {
             return;
         }
         long from = unbrokenFrom();
-        List<Span> roots = Span.rootsOf(stretches.from(from));
+        List<Span> roots = Span.rootsOf(stretches, from);
         if (roots.stream().allMatch(root -> isSound(root, ledger))) {
             view = new View(from, roots, stretches.end());
         }
@@ -134,22 +134,24 @@ final class MarketIndex {
     }
 
     private void markSound(Span span) {
-        span.children().forEach(child -> sound.remove(child.name()));
-        sound.add(span.name());
+        Span.Name name = span.name();
+        sound.removeIf(part -> part.from() >= name.from() && part.from() < name.to().position());
+        sound.add(name);
     }
 
     /** Returns false if it had to write one of the files that it is made from instead. */
     private boolean rewrite(Span span, LogFiles ledger) {
-        if (span.children().isEmpty()) {
+        drafts.requireRoom(0);
+        if (span.isLeaf()) {
             ScannedTrades trades = new ScannedTrades(span.name().from())
                     .extendTo(span.name().to().position(), ledger);
-            new MarketFileWriter(span, List.of(trades)).write(folder, process);
+            new MarketFileWriter(span, List.of(trades)).write(drafts);
             return true;
         }
         List<MarketFile> children = new ArrayList<>();
         try {
             span.children().forEach(child -> children.add(open(child)));
-            new MarketFileWriter(span, children).write(folder, process);
+            new MarketFileWriter(span, children).write(drafts);
             return true;
         } catch (MarketFile.Damaged child) {
             var _ = rewrite(child.span, ledger);

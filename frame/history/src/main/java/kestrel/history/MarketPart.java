@@ -30,6 +30,9 @@ interface MarketPart {
     /** The smaller parts that it sums up. A part with none keeps all its trades. */
     List<Span> children();
 
+    /** Whether it has no children, which takes no read to tell. */
+    boolean isLeaf();
+
     /** For a listing that traded in it. Null if the part does not keep that series. */
     default @Nullable List<Candle> candles(int pair, Series series) {
         Decoder in = rows(pair, series);

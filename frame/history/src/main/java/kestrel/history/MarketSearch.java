@@ -118,7 +118,7 @@ final class MarketSearch {
         }
         if (summary.firstMicros >= total.startMicros && reversedIn(summary).isEmpty()) {
             total.merge(summary.total, true);
-        } else if (!part.children().isEmpty()) {
+        } else if (!part.isLeaf()) {
             part.children().forEach(child -> addSince(parts.part(child), total));
         } else if (part.rows(pair, Series.MINUTES) == null) {
             addTradesSince(part, summary, total);
@@ -147,7 +147,7 @@ final class MarketSearch {
     private @Nullable List<Candle> candlesOf(MarketPart part, PairSummary summary, Series series) {
         Set<Long> leftOut = reversedIn(summary);
         List<Candle> kept = leftOut.isEmpty() ? part.candles(pair, series) : null;
-        return kept == null && part.children().isEmpty() ? parts.candlesWithout(part, pair, series, leftOut) : kept;
+        return kept == null && part.isLeaf() ? parts.candlesWithout(part, pair, series, leftOut) : kept;
     }
 
     private Set<Long> reversedIn(PairSummary summary) {

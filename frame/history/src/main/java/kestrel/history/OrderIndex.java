@@ -17,9 +17,9 @@ import kestrel.protocol.MalformedException;
 /**
  * For each segment of a shard's log, a Bloom filter of the accounts and orders that it has events of. A file is a row of blocks: the
  * first says where its segment ends and how many follow, and a key sets seven bits in one of the others. Each block ends with a check,
- * so a look-up reads two. A file that is missing or damaged only makes a search read the segment. Every call blocks.
+ * so a look-up reads two. A file that is missing or damaged only makes a search read the segment. {@link MergedOrders} say which files are worth a look. Every call blocks.
  */
-record OrderIndex(Folder folder, long segmentBytes) {
+record OrderIndex(Drafts drafts, long segmentBytes, MergedOrders merged) {
     /** In place of an id, since none is negative. */
     static final long ANY_ORDER = -1;
 
@@ -32,11 +32,19 @@ record OrderIndex(Folder folder, long segmentBytes) {
 
     private static final int BITS_OF_SHIFT = 6;
 
+    OrderIndex(Drafts drafts, long segmentBytes) {
+        this(drafts, segmentBytes, new MergedOrders(drafts.folder(), segmentBytes));
+    }
+
+    Folder folder() {
+        return drafts.folder();
+    }
+
     /** Where the segment that starts at a position ends, if it surely has none of those keys, and otherwise that position. */
     long skip(long position, long[] accounts, long[] orders) {
-        String path = folder.numbered(position, SUFFIX);
+        String path = folder().numbered(position, SUFFIX);
         byte[] block = new byte[BLOCK_BYTES];
-        try (DiskFile file = folder.disk().open(path)) {
+        try (DiskFile file = folder().disk().open(path)) {
             read(file, position, 0, block);
             long end = Bytes.getLong(block, 0);
             long blocks = Bytes.getLong(block, Long.BYTES);
@@ -56,7 +64,7 @@ record OrderIndex(Folder folder, long segmentBytes) {
             }
             return end;
         } catch (MalformedException _) {
-            folder.disk().delete(path);
+            folder().disk().delete(path);
             return position;
         } catch (UncheckedIOException _) {
             return position;
@@ -67,10 +75,10 @@ record OrderIndex(Folder folder, long segmentBytes) {
     List<Long> unindexed(LogFiles log) {
         NavigableSet<Long> starts = log.stretches(segmentBytes);
         long first = starts.isEmpty() ? 0 : starts.first();
-        for (long indexed : folder.numbers(SUFFIX)) {
+        for (long indexed : folder().numbers(SUFFIX)) {
             starts.remove(indexed);
             if (indexed < first) {
-                folder.disk().delete(folder.numbered(indexed, SUFFIX));
+                folder().disk().delete(folder().numbered(indexed, SUFFIX));
             }
         }
         return List.copyOf(
@@ -78,8 +86,8 @@ record OrderIndex(Folder folder, long segmentBytes) {
     }
 
     /** Indexes a segment unless the twin has, as far as it can be read. It fills {@code out}, since garbage would pause the shards. */
-    void write(LogFiles log, long start, String process, Encoder out) {
-        if (folder.disk().exists(folder.numbered(start, SUFFIX))) {
+    void write(LogFiles log, long start, Encoder out) {
+        if (folder().disk().exists(folder().numbered(start, SUFFIX))) {
             return;
         }
         int blocks = (int) Math.max(1, segmentBytes / LOG_BYTES_PER_BLOCK);
@@ -102,19 +110,16 @@ record OrderIndex(Folder folder, long segmentBytes) {
         if (end > start) {
             Bytes.putLong(bytes, 0, end);
             Bytes.putLong(bytes, Long.BYTES, blocks);
-            store(start, out, folder.file(process + ".partial"));
+            store(start, out);
         }
     }
 
     /** With no sync, which a log's could wait behind. What a crash leaves fails its checks. */
-    private void store(long start, Encoder out, String partial) {
+    private void store(long start, Encoder out) {
         for (int at = 0; at < out.size(); at += BLOCK_BYTES) {
             Bytes.putLong(out.array(), at + WORDS * Long.BYTES, check(start, at / BLOCK_BYTES, out.array(), at));
         }
-        try (DiskFile file = folder.disk().create(partial)) {
-            file.write(0, out.array(), 0, out.size());
-        }
-        folder.disk().rename(partial, folder.numbered(start, SUFFIX));
+        drafts.store(folder().numbered(start, SUFFIX), draft -> draft.append(out));
     }
 
     private void read(DiskFile file, long start, long number, byte[] block) {
@@ -125,7 +130,7 @@ record OrderIndex(Folder folder, long segmentBytes) {
     }
 
     private long check(long start, long number, byte[] bytes, int at) {
-        return hash(start, folder.clusterId() + FORMAT_VERSION, number) + Bytes.crc32c(bytes, at, WORDS * Long.BYTES);
+        return hash(start, folder().clusterId() + FORMAT_VERSION, number) + Bytes.crc32c(bytes, at, WORDS * Long.BYTES);
     }
 
     /** It differs between segments, so that no key is mistaken in all of them. */

@@ -14,7 +14,16 @@ final class OrderSkips {
     sealed interface Part {}
 
     /** So many segments, by their numbers, which have yet to be looked up. Their count is a power of the index's fan-out. */
-    record Closed(long first, long count) implements Part {}
+    record Closed(long first, long count) implements Part {
+        int level() {
+            return Long.numberOfTrailingZeros(count) / Integer.numberOfTrailingZeros(Span.FAN_OUT);
+        }
+
+        List<Closed> parts() {
+            long each = count / Span.FAN_OUT;
+            return LongStream.range(0, Span.FAN_OUT).mapToObj(part -> new Closed(first + part * each, each)).toList();
+        }
+    }
 
     /** It has nothing that is wanted. An empty one stands at the start of a segment that must be read. */
     record Skip(long from, long to) implements Part {}
@@ -26,7 +35,7 @@ final class OrderSkips {
     private final long newestStamp;
     private volatile long[] orders;
 
-    /** No entry before it is newer than is wanted. */
+    /** No entry up to here is newer than is wanted. */
     private volatile long earlyEnd;
 
     private OrderSkips(
@@ -37,7 +46,7 @@ final class OrderSkips {
         this.isBackwards = isBackwards;
         this.newestStamp = newestStamp;
         orders = new long[] {order};
-        earlyEnd = newestStamp == Long.MAX_VALUE ? Long.MAX_VALUE : 0;
+        earlyEnd = newestStamp == Long.MAX_VALUE ? Long.MAX_VALUE : -1;
     }
 
     /** @param order or {@link OrderIndex#ANY_ORDER} */
@@ -91,14 +100,11 @@ final class OrderSkips {
             long end = Search.areMany(accounts) ? start : index.skip(start, members(), orders);
             return List.of(new Skip(start, end <= log.end() ? end : start));
         }
-        long count = part.count / Span.FAN_OUT;
-        return LongStream.range(0, Span.FAN_OUT)
-                .<Part>mapToObj(child -> new Closed(part.first + child * count, count))
-                .toList();
+        return index.merged().open(part, accounts, orders);
     }
 
     private boolean isTooNew(long start) {
-        if (start < earlyEnd) {
+        if (start <= earlyEnd) {
             return false;
         }
         OptionalLong stamp = log.stampAt(start);

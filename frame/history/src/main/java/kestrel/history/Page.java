@@ -27,7 +27,7 @@ import kestrel.protocol.operate.ReverseTrade;
  * @param opening by asset, this page's part of a statement's opening balances
  * @param next where to go on from, or {@link #END}
  * @param reached the position after all that was looked at, from which a later search finds what has been added
- * @param reversed those of this page's trades that have been reversed since
+ * @param reversed those of this page's trades that have been reversed since. For {@link Search#reversals}, those of the reversals that it has no records of
  */
 public record Page(List<Found> entries, Map<Integer, Long> opening, long next, long reached, Set<TradeId> reversed) {
     public static final long END = -1;

@@ -81,6 +81,11 @@ final class ScannedTrades implements MarketPart {
         return List.of();
     }
 
+    @Override
+    public boolean isLeaf() {
+        return true;
+    }
+
     private void add(LedgerTrade trade, long stamp) {
         while (pairs.size() <= trade.pair) {
             pairs.add(null);

@@ -135,6 +135,10 @@ public record Search(
         return topic == Topic.EVENTS || (topic == Topic.FEED && id == LESS);
     }
 
+    boolean isOfReversals() {
+        return topic == Topic.OPERATIONS && id == LESS;
+    }
+
     boolean marksReversed() {
         return !isFeed() && topic != Topic.GAP && topic != Topic.RETIRED_BATCH;
     }

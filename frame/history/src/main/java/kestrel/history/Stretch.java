@@ -1,5 +1,6 @@
 package kestrel.history;
 
+import java.util.List;
 import kestrel.log.Cursor;
 import kestrel.log.Folder;
 import kestrel.platform.DiskFile;
@@ -9,14 +10,16 @@ import kestrel.protocol.Encoder;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The header of one index file, which covers a stretch of the ledger. A directory of buckets follows it. A bucket holds
+ * A stretch of the ledger that one file of its index covers. Above level zero that is a {@link MergedFile}.
+ *
+ * <p>A leaf's file starts with these fields, and a directory of buckets follows them. A bucket holds
  * its tag, then sorted rows as differences, then sums, then a checksum. A row is a key's hash and the offset of an
  * entry that concerns the key. A sum is an account, an asset, and the net of the stretch's postings to them.
  *
  * @param lastEntry the position of the entry that ends at {@code to}, by which the file is known to fit the ledger
  * @param firstStamp the earliest time of any record, which for a long uncross is before its entry's stamp
  */
-record Stretch(long from, Cursor to, long lastEntry, long firstStamp, long lastStamp, int bucketBits) {
+record Stretch(int level, long from, Cursor to, long lastEntry, long firstStamp, long lastStamp, int bucketBits) {
     static final int OFFSET_BITS = 25;
     static final int HASH_BITS = 30;
     static final int HEADER_BYTES = 64;
@@ -45,8 +48,26 @@ record Stretch(long from, Cursor to, long lastEntry, long firstStamp, long lastS
         return folder.numbered(from, ".index");
     }
 
+    /** The one that sums up consecutive others. */
+    static Stretch over(List<Stretch> parts) {
+        Stretch last = parts.getLast();
+        long firstStamp = parts.stream().mapToLong(Stretch::firstStamp).min().orElseThrow();
+        return new Stretch(last.level + 1, parts.getFirst().from, last.to, last.lastEntry, firstStamp, last.lastStamp, 0);
+    }
+
     /** Null if the file is missing, damaged or of another format, since it can be made again. */
-    static @Nullable Stretch read(Folder folder, long from) {
+    static @Nullable Stretch read(Folder folder, int level, long from) {
+        if (level == 0) {
+            return readLeaf(folder, from);
+        }
+        try (MergedFile file = MergedFile.open(folder, folder.numbered(from, MergedFile.suffix(level)))) {
+            return over(MergedStretch.read(file.head()).parts());
+        } catch (MergedFile.Damaged _) {
+            return null;
+        }
+    }
+
+    private static @Nullable Stretch readLeaf(Folder folder, long from) {
         if (!folder.disk().exists(path(folder, from))) {
             return null;
         }
@@ -61,7 +82,15 @@ record Stretch(long from, Cursor to, long lastEntry, long firstStamp, long lastS
                 || in.i64() != from) {
             return null;
         }
-        return new Stretch(from, new Cursor(in.i64(), in.i32()), in.i64(), in.i64(), in.i64(), in.i32());
+        return new Stretch(0, from, new Cursor(in.i64(), in.i32()), in.i64(), in.i64(), in.i64(), in.i32());
+    }
+
+    String path(Folder folder) {
+        return level == 0 ? path(folder, from) : folder.numbered(from, MergedFile.suffix(level));
+    }
+
+    long leaves() {
+        return Math.powExact((long) Span.FAN_OUT, level);
     }
 
     /** Into an empty encoder. */

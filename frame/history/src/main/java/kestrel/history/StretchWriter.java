@@ -4,7 +4,6 @@ import java.util.Arrays;
 import kestrel.log.Cursor;
 import kestrel.log.Entry;
 import kestrel.log.Folder;
-import kestrel.platform.DiskFile;
 import kestrel.protocol.Bytes;
 import kestrel.protocol.Encoder;
 import kestrel.protocol.ledger.LedgerReader;
@@ -24,7 +23,7 @@ final class StretchWriter {
     private static final int COUNTERS = 1 << 22;
 
     private final Folder folder;
-    private final String partialPath;
+    private final Drafts drafts;
     private final LedgerReader reader = new LedgerReader();
     /** By an account's hash. Accounts that share one only pass for busy sooner. */
     private final byte[] postings;
@@ -42,9 +41,9 @@ final class StretchWriter {
     private long offset;
     private long firstStamp;
 
-    StretchWriter(Folder folder, String process, int stretchBytes) {
-        this.folder = folder;
-        partialPath = folder.file(process + ".partial");
+    StretchWriter(Drafts drafts, int stretchBytes) {
+        this.drafts = drafts;
+        folder = drafts.folder();
         postings = new byte[Math.min(COUNTERS, Integer.highestOneBit(stretchBytes))];
     }
 
@@ -70,14 +69,12 @@ final class StretchWriter {
         }
         int bucketBits = Integer.SIZE - Integer.numberOfLeadingZeros(rows.size() / ROWS_PER_BUCKET);
         Stretch stretch = new Stretch(
-                from, new Cursor(entry.end(), entry.chain()), from + offset, firstStamp, entry.stamp(), bucketBits);
+                0, from, new Cursor(entry.end(), entry.chain()), from + offset, firstStamp, entry.stamp(), bucketBits);
         encode(stretch);
-        // Twins that share the archive write the same contents, so it does not matter whose file stays.
-        try (DiskFile file = folder.disk().create(partialPath)) {
-            file.write(0, out.array(), 0, out.size());
-            file.sync();
-        }
-        folder.disk().rename(partialPath, Stretch.path(folder, from));
+        drafts.store(stretch.path(folder), draft -> {
+            draft.append(out);
+            draft.sync();
+        });
         return stretch;
     }
 

@@ -50,6 +50,9 @@ import org.junit.jupiter.params.provider.ValueSource;
 class LedgerSearchTest {
     private static final int ENTRIES = 3000;
     private static final int SEGMENT_BYTES = 16 * 1024;
+    /** For an index of three levels. */
+    private static final int SMALL_SEGMENT_BYTES = 2048;
+
     private static final long BUSY = 1;
     private static final int ACCOUNTS = 300;
 
@@ -59,11 +62,13 @@ class LedgerSearchTest {
     private record Written(
             long time, long stamp, LedgerRecord kind, List<Posting> postings, List<List<Long>> orders, long tradeSeq) {}
 
-    private final SimDisk disk = new SimDisk(new Random(1));
-    private final Folder indexFolder = new Folder(disk, "index", 7);
+    private final CountingDisk indexDisk = new CountingDisk();
+    private final SimDisk disk = indexDisk.files;
+    private final Folder indexFolder = new Folder(indexDisk, "index", 7);
+    private final Drafts drafts = new Drafts(indexFolder, "twin", _ -> true);
     private final List<Written> written = new ArrayList<>();
     private final LogFiles files = new LogFiles();
-    private LedgerIndex index = new LedgerIndex(indexFolder, "twin", SEGMENT_BYTES);
+    private LedgerIndex index = new LedgerIndex(drafts, SEGMENT_BYTES);
 
     private boolean isDue;
 
@@ -81,6 +86,68 @@ class LedgerSearchTest {
         writeLedger(1);
         indexAll();
         isDue = true;
+        requireRightAnswers();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aMergedIndexGivesTheSameAnswersAlsoAfterAStart(boolean isHurried) {
+        isDue = isHurried;
+        indexDisk.readsAtOnce = isHurried ? 32 : 1;
+        writeLedger(1);
+        startAndMerge();
+        index = new LedgerIndex(drafts, SMALL_SEGMENT_BYTES);
+        indexAll();
+
+        assertThat(index.from(0)).first().extracting(Stretch::level).isEqualTo(2);
+        requireRightAnswers();
+        assertThat(new ReversedTrades().since(0, files, index)).hasSize(reversalsFrom(0));
+    }
+
+    @Test
+    void mergedFilesThatAreDamagedOrOfAnotherHistoryGiveNoWrongAnswerAndAreMadeAgain() {
+        writeLedger(2);
+        startAndMerge();
+        writeLedger(1);
+        startAndMerge();
+        Random random = new Random(5);
+        Map<String, byte[]> merged = new TreeMap<>();
+        List.copyOf(index.from(0)).forEach(root -> collectMerged(root, merged));
+        merged.forEach((path, bytes) -> {
+            if (random.nextBoolean()) {
+                disk.delete(path);
+            } else {
+                disk.flipBit(path, bytes.length - 1 - random.nextInt(20), 0);
+            }
+        });
+
+        require(Search.of(Search.Topic.ACCOUNT, BUSY, 0));
+        requireLatest(BUSY, 100_000, Long.MAX_VALUE, 0);
+        indexAll();
+        merge(new LedgerMerger(drafts, index), false);
+
+        merged.forEach((path, bytes) -> assertThat(disk.readAll(path)).as(path).isEqualTo(bytes));
+        requireRightAnswers();
+    }
+
+    @Test
+    void whatWasLostBeforeItWasMergedIsNotDenied() {
+        writeLedger(1);
+        index = new LedgerIndex(drafts, SMALL_SEGMENT_BYTES);
+        indexAll();
+        Folder folder = new Folder(disk, "ledger1", 7);
+        String lost = folder.numbered(folder.numbers(".segment").get(5), ".segment");
+        disk.rename(lost, folder.file("away"));
+        files.open(new Segments(new Folder(disk, "trimmed", 7)), () -> new Segments(folder), files.end());
+        LedgerMerger merger = new LedgerMerger(drafts, index);
+
+        assertThatThrownBy(() -> merge(merger, false)).isInstanceOf(LogFiles.Unreadable.class);
+        merge(merger, true);
+        assertThat(index.from(0)).first().extracting(Stretch::level).isEqualTo(2);
+        assertThatThrownBy(() -> require(Search.of(Search.Topic.ACCOUNT, BUSY, 0)))
+                .isInstanceOf(LogFiles.Unreadable.class);
+
+        disk.rename(folder.file("away"), lost);
         requireRightAnswers();
     }
 
@@ -119,7 +186,7 @@ class LedgerSearchTest {
         writeLedger(1);
         indexAll();
         writeLedger(2);
-        index = new LedgerIndex(indexFolder, "twin", SEGMENT_BYTES);
+        index = new LedgerIndex(drafts, SEGMENT_BYTES);
         indexAll();
         requireRightAnswers();
     }
@@ -131,7 +198,7 @@ class LedgerSearchTest {
         writeLedger(2);
         Segments undone = new Segments(new Folder(disk, "ledger1", 7));
         files.open(new Segments(new Folder(disk, "ledger2", 7)), () -> undone, files.end());
-        index = new LedgerIndex(indexFolder, "twin", SEGMENT_BYTES);
+        index = new LedgerIndex(drafts, SEGMENT_BYTES);
         indexAll();
         requireRightAnswers();
     }
@@ -284,6 +351,32 @@ class LedgerSearchTest {
                 .count();
     }
 
+    private void startAndMerge() {
+        index = new LedgerIndex(drafts, SMALL_SEGMENT_BYTES);
+        indexAll();
+        merge(new LedgerMerger(drafts, index), false);
+    }
+
+    private void merge(LedgerMerger merger, boolean areGapsLost) {
+        while (merger.hasWork() || index.hasWork(files.end())) {
+            try {
+                indexAll();
+                merger.work(files, areGapsLost);
+            } catch (LogFiles.Unreadable gap) {
+                if (!areGapsLost) {
+                    throw gap;
+                }
+            }
+        }
+    }
+
+    private void collectMerged(Stretch stretch, Map<String, byte[]> into) {
+        if (stretch.level() > 0) {
+            into.put(stretch.path(indexFolder), disk.readAll(stretch.path(indexFolder)));
+            index.partsOf(stretch).forEach(part -> collectMerged(part, into));
+        }
+    }
+
     private void indexAll() {
         while (index.hasWork(files.end())) {
             index.work(files, false);
@@ -305,7 +398,7 @@ class LedgerSearchTest {
             require(Search.of(Search.Topic.STATEMENT, account, 0)
                     .between(from, from + Stamp.at(random.nextInt(ENTRIES))));
             require(Search.of(Search.Topic.ACCOUNT, account, 0));
-            requireLatest(account, 1 + i * 25, i % 3 == 0 ? Long.MAX_VALUE : from, i % 5);
+            requireLatest(account, 1 + i * 25, i % 3 == 0 ? Long.MAX_VALUE : from, isDue ? 0 : i % 5);
             require(Search.of(Search.Topic.ORDER, account, random.nextInt(5)));
             require(Search.of(Search.Topic.TRADE, 0, 1 + random.nextInt(2 * ENTRIES)));
         }

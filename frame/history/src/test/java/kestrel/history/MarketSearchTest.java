@@ -43,6 +43,7 @@ class MarketSearchTest {
 
     private final SimDisk disk = new SimDisk(new Random(1));
     private final Folder indexFolder = new Folder(disk, "index", 7);
+    private final Drafts drafts = new Drafts(indexFolder, "twin", _ -> true);
     private final LogFiles files = new LogFiles();
     private final List<Written> written = new ArrayList<>();
     private final Set<TradeId> reversed = new HashSet<>();
@@ -51,8 +52,8 @@ class MarketSearchTest {
     private Log log = openLog();
     private long[] lastSeqs = new long[PAIRS];
     private long micros = 1_800_000_000_000_000L;
-    private LedgerIndex stretches = new LedgerIndex(indexFolder, "twin", SEGMENT_BYTES);
-    private MarketIndex index = new MarketIndex(indexFolder, "twin", stretches);
+    private LedgerIndex stretches = new LedgerIndex(drafts, SEGMENT_BYTES);
+    private MarketIndex index = new MarketIndex(drafts, stretches);
     private MarketParts parts = new MarketParts(index);
 
     @Test
@@ -73,7 +74,7 @@ class MarketSearchTest {
         List<String> names = disk.list("index");
         disk.delete(ledgerFolder.numbered(0, ".segment"));
 
-        index = new MarketIndex(indexFolder, "twin", stretches);
+        index = new MarketIndex(drafts, stretches);
         parts = new MarketParts(index);
         open();
         index.work(files, false);
@@ -137,7 +138,7 @@ class MarketSearchTest {
         disk.list("index").stream()
                 .filter(name -> name.contains(".market"))
                 .forEach(name -> disk.delete("index/" + name));
-        index = new MarketIndex(indexFolder, "twin", stretches);
+        index = new MarketIndex(drafts, stretches);
         parts = new MarketParts(index);
         assertThatThrownBy(this::indexAll).isInstanceOf(LogFiles.Unreadable.class);
 
@@ -292,8 +293,8 @@ class MarketSearchTest {
     }
 
     private void restart() {
-        stretches = new LedgerIndex(indexFolder, "twin", SEGMENT_BYTES);
-        index = new MarketIndex(indexFolder, "twin", stretches);
+        stretches = new LedgerIndex(drafts, SEGMENT_BYTES);
+        index = new MarketIndex(drafts, stretches);
         parts = new MarketParts(index);
     }
 
@@ -304,6 +305,9 @@ class MarketSearchTest {
         }
         while (index.hasWork()) {
             index.work(files, false);
+        }
+        for (LedgerMerger merger = new LedgerMerger(drafts, stretches); merger.hasWork(); ) {
+            merger.work(files, false);
         }
     }
 

@@ -47,8 +47,8 @@ final class MarketTimes {
         long end = write(ledger, trades);
         files.open(new Segments(ledger), () -> null, end);
         Folder indexFolder = new Folder(disk, "index", 7);
-        LedgerIndex stretches = new LedgerIndex(indexFolder, "twin", SEGMENT_BYTES);
-        index = new MarketIndex(indexFolder, "twin", stretches);
+        LedgerIndex stretches = new LedgerIndex(new Drafts(indexFolder, "twin", _ -> true), SEGMENT_BYTES);
+        index = new MarketIndex(new Drafts(indexFolder, "twin", _ -> true), stretches);
         long start = processorNanos();
         while (stretches.hasWork(end)) {
             stretches.work(files, false);

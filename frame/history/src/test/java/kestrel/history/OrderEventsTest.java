@@ -71,7 +71,7 @@ class OrderEventsTest {
         Page page = new ClosedOrderSearch(
                         Search.closed(1, Request.ALL_PAIRS, 1, 2000, 2000),
                         new LogFiles().open(new Segments(new Folder(disk, "log", 7)), () -> null, log.end()),
-                        new OrderIndex(new Folder(disk, "index", 7), SEGMENT_BYTES),
+                        new OrderIndex(new Drafts(new Folder(disk, "index", 7), "twin", _ -> true), SEGMENT_BYTES),
                         new SkippedRanges())
                 .run();
         return ClosedOrder.read(page.entries().getFirst().read());

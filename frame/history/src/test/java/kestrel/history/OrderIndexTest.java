@@ -27,7 +27,7 @@ class OrderIndexTest {
 
     private final SimDisk disk = new SimDisk(new Random(1));
     private final Folder folder = new Folder(disk, "log", 7);
-    private final OrderIndex index = new OrderIndex(new Folder(disk, "index", 7), SEGMENT_BYTES);
+    private final OrderIndex index = new OrderIndex(new Drafts(new Folder(disk, "index", 7), "twin", _ -> true), SEGMENT_BYTES);
     private long end;
 
     @BeforeEach
@@ -92,7 +92,7 @@ class OrderIndexTest {
     }
 
     private void indexAll() {
-        index.unindexed(log()).forEach(start -> index.write(log(), start, "twin", new Encoder()));
+        index.unindexed(log()).forEach(start -> index.write(log(), start, new Encoder()));
     }
 
     private List<Long> find(long order, SkippedRanges lacks) {

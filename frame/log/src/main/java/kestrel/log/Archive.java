@@ -31,6 +31,7 @@ public final class Archive {
     private final boolean takesOpenSegments;
     // Several workers use these, and none should wait for another's listing.
     private volatile @Nullable Segments listed;
+    private volatile boolean isLong;
     private final AtomicInteger usesLeft = new AtomicInteger();
 
     /** For sealed segments, each of which appears whole. */
@@ -94,6 +95,16 @@ public final class Archive {
         return known;
     }
 
+    /** The same for a reader that must not wait for a long archive's listing. It asks for {@link #segments} when a read fails. */
+    public Segments recentSegments() {
+        Segments known = listed;
+        if (known == null || !isLong) {
+            return list();
+        }
+        known.followEnd();
+        return known;
+    }
+
     /** The same, from a full listing, which is slow. Nothing counts as missing until this lacks it too. */
     public Segments relisted() {
         folder.disk().forgetListing(folder.path());
@@ -103,7 +114,9 @@ public final class Archive {
     private Segments list() {
         Segments found = new Segments(folder);
         listed = found;
-        usesLeft.set(found.starts().size() / FILES_PER_USE);
+        int uses = found.starts().size() / FILES_PER_USE;
+        usesLeft.set(uses);
+        isLong = uses > 0;
         return found;
     }
 

@@ -8,6 +8,8 @@ import java.util.Map;
 import java.util.NavigableSet;
 import java.util.OptionalLong;
 import java.util.TreeSet;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import kestrel.platform.Disk;
 import kestrel.platform.DiskFile;
 
@@ -19,6 +21,17 @@ import kestrel.platform.DiskFile;
 public final class BucketDisk implements Disk {
     private static final long LEAST_RELIST_NANOS = 10_000_000_000L;
     private static final int REST_PER_RELIST = 50;
+
+    private static final int READS_AT_ONCE = 32;
+
+    /** For all of a process's buckets. They start as they are first needed, and stay, since each has buffers of its own. */
+    private static final ExecutorService READERS = Executors.newFixedThreadPool(
+            READS_AT_ONCE, Thread.ofPlatform().name("bucket-reader-", 0).daemon().factory());
+
+    static {
+        // The JDK keeps only five idle connections to a server, and each new one costs a handshake.
+        System.getProperties().putIfAbsent("http.maxConnections", String.valueOf(2 * READS_AT_ONCE));
+    }
 
     /** New files sort last, so between full listings only the end of a folder is asked for. */
     private record Listing(NavigableSet<String> names, long relistAtNanos) {}
@@ -124,6 +137,20 @@ public final class BucketDisk implements Disk {
     @Override
     public boolean canChangeFiles() {
         return false;
+    }
+
+    @Override
+    public int readsAtOnce() {
+        return READS_AT_ONCE;
+    }
+
+    @Override
+    public void tryAtOnce(List<Runnable> tasks) {
+        try {
+            READERS.invokeAll(tasks.stream().map(Executors::callable).toList());
+        } catch (InterruptedException _) {
+            Thread.currentThread().interrupt();
+        }
     }
 
     @Override

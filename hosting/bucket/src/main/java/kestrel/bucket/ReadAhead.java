@@ -47,7 +47,7 @@ final class ReadAhead {
         start = from;
         length = (int) Math.min(wanted, object.size - from);
         if (length > window.length) {
-            window = new byte[MOST_BYTES];
+            window = new byte[Math.min(MOST_BYTES, GROWTH * Integer.highestOneBit(length))];
         }
         bucket.read(object.path, start, window, length);
         held = object;

@@ -81,6 +81,16 @@ record OwnedDisk(Disk disk, ArchiveOwner owner) implements Disk {
     }
 
     @Override
+    public int readsAtOnce() {
+        return disk.readsAtOnce();
+    }
+
+    @Override
+    public void tryAtOnce(List<Runnable> tasks) {
+        disk.tryAtOnce(tasks);
+    }
+
+    @Override
     public boolean isMounted() {
         return disk.isMounted();
     }

@@ -284,6 +284,16 @@ public final class RestoredArchiveDisk implements Disk {
     }
 
     @Override
+    public int readsAtOnce() {
+        return own.readsAtOnce();
+    }
+
+    @Override
+    public void tryAtOnce(List<Runnable> tasks) {
+        own.tryAtOnce(tasks);
+    }
+
+    @Override
     public boolean isMounted() {
         return own.isMounted();
     }

@@ -23,7 +23,6 @@ import kestrel.protocol.client.Notice;
 import kestrel.protocol.client.ReversedFill;
 import kestrel.protocol.ledger.TradeId;
 import kestrel.protocol.market.Print;
-import kestrel.protocol.operate.ReverseTrade;
 import org.jspecify.annotations.Nullable;
 
 /** Follows the transfer lane from now on, for reversals and changes to pairs, and asks the ledger for earlier reversals. */
@@ -127,7 +126,7 @@ final class LaneFollower implements Agent {
     private void askLedger(long nowNanos) {
         int question = ++asked;
         askNanos = nowNanos + ANSWER_NANOS;
-        Search search = Search.of(Search.Topic.OPERATIONS, 0, 0).from(ledgerPosition);
+        Search search = Search.reversals().from(ledgerPosition);
         mesh.link(ledgerTwins.get(question % ledgerTwins.size()))
                 .call(MessageType.SEARCH, Historian.question(ServiceNames.SETTLEMENT, startStamp, search), answer -> {
                     if (question == asked) {
@@ -140,12 +139,7 @@ final class LaneFollower implements Agent {
         askNanos = mesh.platform().nanos() + (page == null ? RETRY_NANOS : 0);
         if (page != null) {
             ledgerPosition = page.next();
-            page.forEachRecord((_, _, record) -> {
-                ReverseTrade reversal = record.reversal();
-                if (reversal != null) {
-                    reversed.add(reversal.trade());
-                }
-            });
+            reversed.addAll(page.reversals());
         }
     }
 }

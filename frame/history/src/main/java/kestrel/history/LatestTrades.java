@@ -1,12 +1,13 @@
 package kestrel.history;
 
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.Iterator;
 import java.util.LinkedList;
 import java.util.List;
 import java.util.Map;
+import java.util.function.LongFunction;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import kestrel.log.Entry;
 import kestrel.protocol.Encoder;
@@ -43,7 +44,7 @@ final class LatestTrades implements PageSearch {
     /** Of the part that is being read whole: how far, and the latest entries with the account's trades. */
     private long scannedTo = -1;
 
-    private final Deque<Long> scanned = new ArrayDeque<>();
+    private final Longs scanned = new Longs();
     private long toSkip;
     private boolean hasOpened;
     private boolean isCutShort;
@@ -124,23 +125,19 @@ final class LatestTrades implements PageSearch {
         }
         LedgerReader reader = new LedgerReader();
         scannedTo = Math.max(scannedTo, part.from);
-        do {
+        for (boolean goesOn = scannedTo < part.to; goesOn; goesOn = scannedTo < part.to && ledger.hasInMemory(scannedTo)) {
             Entry entry = ledger.at(scannedTo, LogFiles.BULK_BYTES);
             boolean isTooLate = entry.stamp() > search.fromStamp();
             if (!isTooLate && nextOwnTrade(reader.wrap(entry.payload()))) {
                 scanned.add(scannedTo);
-                if (scanned.size() > search.id() + 1) {
-                    scanned.remove();
+                if (scanned.size() == 2 * search.id()) {
+                    scanned.keepLast((int) search.id());
                 }
             }
             scannedTo = isTooLate ? part.to : entry.end();
-        } while (scannedTo < part.to && ledger.hasInMemory(scannedTo));
+        }
         if (scannedTo >= part.to) {
-            List<Part> parts = inReads(List.copyOf(scanned));
-            if (scanned.size() > search.id() && scanned.getFirst() > part.from) {
-                parts.add(new Whole(part.from, scanned.getFirst()));
-            }
-            ahead.replaceFirst(parts);
+            ahead.replaceFirst(latestOf(scanned, scanned.size(), before -> new Whole(part.from, before)));
             scanned.clear();
             scannedTo = -1;
         }
@@ -175,11 +172,15 @@ final class LatestTrades implements PageSearch {
         int last = all.countWhile(position -> position < to
                 && (stretch.lastStamp() <= search.fromStamp()
                         || ledger.at(position, LedgerSearch.PROBE_BYTES).stamp() <= search.fromStamp()));
-        int first = (int) Math.max(0, last - search.id());
-        List<Part> parts = inReads(
-                Stream.iterate(first, i -> i < last, i -> i + 1).map(all::get).toList());
-        if (first > 0) {
-            parts.add(new Indexed(stretch, all.get(first)));
+        return latestOf(all, last, before -> new Indexed(stretch, before));
+    }
+
+    /** Enough of the first so many entries to fill the page, and then what comes before those. */
+    private List<Part> latestOf(Longs positions, int count, LongFunction<Part> earlier) {
+        int first = (int) Math.max(0, count - search.id());
+        List<Part> parts = inReads(IntStream.range(first, count).mapToObj(positions::get).toList());
+        if (count >= search.id()) {
+            parts.add(earlier.apply(positions.get(first)));
         }
         return parts;
     }

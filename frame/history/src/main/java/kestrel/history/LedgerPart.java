@@ -40,7 +40,7 @@ sealed interface LedgerPart {
     static Frontier<LedgerPart> from(long position, Search search, long end, LedgerIndex index) {
         Finder finder = new Finder(search, end, index);
         Iterator<LedgerPart> all = Stream.iterate(
-                        finder.at(position), part -> part.from() < end, part -> finder.at(Finder.endOf(part)))
+                        finder.firstAt(position), part -> part.from() < end, part -> finder.at(Finder.endOf(part)))
                 .iterator();
         return new Frontier<>(index.disk(), all, Indexed.class::isInstance, part -> finder.open((Indexed) part));
     }
@@ -52,6 +52,16 @@ sealed interface LedgerPart {
 
         private static long endOf(LedgerPart part) {
             return part instanceof Indexed indexed ? indexed.stretch.to().position() : ((Whole) part).to;
+        }
+
+        /** A page that follows another mostly fills within the same leaf, and then needs none of the files above it. */
+        private LedgerPart firstAt(long position) {
+            try {
+                Stretch leaf = position > 0 && position == search.position() ? index.leafAt(position) : null;
+                return leaf == null ? at(position) : new Indexed(position, leaf);
+            } catch (MergedFile.Damaged _) {
+                return at(position);
+            }
         }
 
         private LedgerPart at(long position) {

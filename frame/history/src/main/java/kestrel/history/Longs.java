@@ -27,6 +27,11 @@ final class Longs {
         size = 0;
     }
 
+    void keepLast(int count) {
+        System.arraycopy(values, size - count, values, 0, count);
+        size = count;
+    }
+
     long[] copy(int from, int to) {
         return Arrays.copyOfRange(values, from, to);
     }

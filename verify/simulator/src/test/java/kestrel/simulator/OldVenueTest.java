@@ -45,7 +45,8 @@ class OldVenueTest extends FixScene {
         run(2000);
         reverse(1);
 
-        assertThat(ask(client -> client.fills(QUIET, 100))).singleElement().matches(Fill::reversed);
+        List<Fill> fills = ask(client -> client.fills(QUIET, 100));
+        assertThat(fills).singleElement().matches(Fill::reversed);
         assertThat(ask(client -> client.closedOrders(QUIET, Request.ALL_PAIRS, 100, FillsMark.NEWEST)).rows())
                 .map(ClosedOrder::clientOrderId)
                 .containsExactly(1L);

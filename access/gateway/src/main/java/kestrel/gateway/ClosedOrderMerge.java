@@ -36,7 +36,11 @@ final class ClosedOrderMerge {
 
     /** {@code done} gets null, perhaps more than once, if a shard cannot answer. */
     ClosedOrderMerge(
-            Backend backend, String keyId, AccountCall.ReadClosedOrders call, long throughStamp, Consumer<@Nullable Reply> done) {
+            Backend backend,
+            String keyId,
+            AccountCall.ReadClosedOrders call,
+            long throughStamp,
+            Consumer<@Nullable Reply> done) {
         this.backend = backend;
         this.call = call;
         this.done = done;
@@ -54,11 +58,12 @@ final class ClosedOrderMerge {
                 .map(each -> new Part(
                         each.getKey(),
                         Search.closed(
-                                call.account(),
-                                each.getValue(),
-                                count,
-                                call.from().stamp(),
-                                throughStamp + 1).forKey(keyId)))
+                                        call.account(),
+                                        each.getValue(),
+                                        count,
+                                        call.from().stamp(),
+                                        throughStamp + 1)
+                                .forKey(keyId)))
                 .toList();
     }
 

@@ -135,11 +135,12 @@ final class FillSearches {
         // One more than was asked for tells whether there are more.
         backend.searchLedger(
                 Search.latest(
-                        call.account(),
-                        call.limit() + 1,
-                        call.from().stamp(),
-                        call.from().skipped(),
-                        search.throughStamp + 1).forKey(search.keyId),
+                                call.account(),
+                                call.limit() + 1,
+                                call.from().stamp(),
+                                call.from().skipped(),
+                                search.throughStamp + 1)
+                        .forKey(search.keyId),
                 search.twin,
                 page -> {
                     if (page != null) {
@@ -187,7 +188,8 @@ final class FillSearches {
             return new AccountReply.Fills(call.callId(), rows, null);
         }
         long stamp = isFull ? page.entries().getLast().stamp() : page.next();
-        long given = page.entries().stream().filter(entry -> entry.stamp() == stamp).count() - (isFull ? 1 : 0);
+        long given =
+                page.entries().stream().filter(entry -> entry.stamp() == stamp).count() - (isFull ? 1 : 0);
         int skipped = (int) given + (stamp == call.from().stamp() ? call.from().skipped() : 0);
         return new AccountReply.Fills(
                 call.callId(), isFull ? rows.subList(0, call.limit()) : rows, new FillsMark(stamp, skipped));

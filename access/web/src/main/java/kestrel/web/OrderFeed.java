@@ -42,7 +42,8 @@ record OrderFeed(List<Piece> pieces, String cursor, boolean hasMore) implements 
         OrderEvents reader = new OrderEvents();
         int room = PAGE_BYTES;
         for (int round = 0; round < 2 && room > PAGE_BYTES / 4 && !unfinished.isEmpty(); round++) {
-            Search search = Search.eventsOf(accounts, Math.ceilDiv(room, unfinished.size())).forKey(key.id());
+            Search search = Search.eventsOf(accounts, Math.ceilDiv(room, unfinished.size()))
+                    .forKey(key.id());
             Optional<Map<Integer, Page>> pages = source.shardPages(
                     unfinished.stream().collect(Collectors.toMap(shard -> shard, shard -> next.resume(search, shard))));
             if (pages.isEmpty()) {

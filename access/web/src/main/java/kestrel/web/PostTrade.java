@@ -32,7 +32,8 @@ final class PostTrade implements Calls.Body {
     }
 
     static Search search(Key key, SignedCursor from) {
-        return from.resume(Search.postTrade(Accounts.range(key.firstAccount(), key.lastAccount())).forKey(key.id()));
+        return from.resume(Search.postTrade(Accounts.range(key.firstAccount(), key.lastAccount()))
+                .forKey(key.id()));
     }
 
     boolean isEmpty() {

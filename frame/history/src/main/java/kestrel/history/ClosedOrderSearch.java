@@ -67,7 +67,10 @@ final class ClosedOrderSearch implements PageSearch {
         position = log.end();
         first = log.fileFrom(0).orElse(position);
         wanted = OrderSkips.backwards(
-                log, index, search.owner(), search.fromStamp() >= search.toStamp() ? Long.MAX_VALUE : search.fromStamp());
+                log,
+                index,
+                search.owner(),
+                search.fromStamp() >= search.toStamp() ? Long.MAX_VALUE : search.fromStamp());
         skips = wanted.from(first);
     }
 
@@ -97,7 +100,8 @@ final class ClosedOrderSearch implements PageSearch {
 
     private void goBack(OrderSkips.@Nullable Part next) {
         long start = Math.max(first, log.fileBefore(position).orElse(first));
-        if (next instanceof OrderSkips.Closed closed && start < (closed.first() + closed.count()) * index.segmentBytes()) {
+        if (next instanceof OrderSkips.Closed closed
+                && start < (closed.first() + closed.count()) * index.segmentBytes()) {
             skips.openSeveral();
             readBytes += ResultSearch.LOOK_UP_BYTES;
             return;

@@ -79,7 +79,8 @@ public final class Historian implements Agent {
         host.mesh()
                 .onLongCall(
                         MessageType.SEARCH,
-                        (question, caller) -> waiting.add(new Asked(question, caller, host.platform().nanos())));
+                        (question, caller) -> waiting.add(
+                                new Asked(question, caller, host.platform().nanos())));
     }
 
     /** Asks for a page that reflects at least everything up to a stamp. */
@@ -164,9 +165,7 @@ public final class Historian implements Agent {
                 shard,
                 _ -> new ShardRecord(
                         archive.beside(shard),
-                        new OrderIndex(
-                                draftsIn(shard + "-index"),
-                                host.tuning().get(Setting.SEGMENT_BYTES))));
+                        new OrderIndex(draftsIn(shard + "-index"), host.tuning().get(Setting.SEGMENT_BYTES))));
     }
 
     private Drafts draftsIn(String path) {

@@ -82,7 +82,8 @@ final class LatestTrades implements PageSearch {
         switch (part) {
             case Whole whole -> scan(whole);
             case Trades trades -> take(trades);
-            case Entries _ when !hasOpened -> {
+            case Entries _
+            when !hasOpened -> {
                 // A busy account needs no more than this.
                 hasOpened = true;
                 ahead.openFirst();
@@ -125,7 +126,9 @@ final class LatestTrades implements PageSearch {
         }
         LedgerReader reader = new LedgerReader();
         scannedTo = Math.max(scannedTo, part.from);
-        for (boolean goesOn = scannedTo < part.to; goesOn; goesOn = scannedTo < part.to && ledger.hasInMemory(scannedTo)) {
+        for (boolean goesOn = scannedTo < part.to;
+                goesOn;
+                goesOn = scannedTo < part.to && ledger.hasInMemory(scannedTo)) {
             Entry entry = ledger.at(scannedTo, LogFiles.BULK_BYTES);
             boolean isTooLate = entry.stamp() > search.fromStamp();
             if (!isTooLate && nextOwnTrade(reader.wrap(entry.payload()))) {
@@ -159,7 +162,11 @@ final class LatestTrades implements PageSearch {
     }
 
     private List<Part> openMerged(Stretch stretch, long to) {
-        return index.lookUp(stretch, (head, file) -> head.partsAmong(file.partsWith(Row.Kind.ACCOUNT, search.owner(), 0, Row::hasIds)))
+        return index
+                .lookUp(
+                        stretch,
+                        (head, file) ->
+                                head.partsAmong(file.partsWith(Row.Kind.ACCOUNT, search.owner(), 0, Row::hasIds)))
                 .reversed()
                 .stream()
                 .filter(part -> part.from() < to && part.firstStamp() <= search.fromStamp())
@@ -168,7 +175,8 @@ final class LatestTrades implements PageSearch {
     }
 
     private List<Part> openLeaf(Stretch stretch, long to) {
-        Longs all = index.reader().positions(stretch, Stretch.hash(stretch.from(), Stretch.Key.ACCOUNT, search.owner(), 0));
+        Longs all =
+                index.reader().positions(stretch, Stretch.hash(stretch.from(), Stretch.Key.ACCOUNT, search.owner(), 0));
         int last = all.countWhile(position -> position < to
                 && (stretch.lastStamp() <= search.fromStamp()
                         || ledger.at(position, LedgerSearch.PROBE_BYTES).stamp() <= search.fromStamp()));
@@ -178,7 +186,8 @@ final class LatestTrades implements PageSearch {
     /** Enough of the first so many entries to fill the page, and then what comes before those. */
     private List<Part> latestOf(Longs positions, int count, LongFunction<Part> earlier) {
         int first = (int) Math.max(0, count - search.id());
-        List<Part> parts = inReads(IntStream.range(first, count).mapToObj(positions::get).toList());
+        List<Part> parts =
+                inReads(IntStream.range(first, count).mapToObj(positions::get).toList());
         if (count >= search.id()) {
             parts.add(earlier.apply(positions.get(first)));
         }

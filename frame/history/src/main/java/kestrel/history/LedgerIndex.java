@@ -244,7 +244,9 @@ final class LedgerIndex {
     private void extend(LogFiles ledger) {
         long from = end();
         int level = 0;
-        for (long count = Span.FAN_OUT; leaves % count == 0 && count * stretchBytes <= ledger.end() - from; count *= Span.FAN_OUT) {
+        for (long count = Span.FAN_OUT;
+                leaves % count == 0 && count * stretchBytes <= ledger.end() - from;
+                count *= Span.FAN_OUT) {
             level++;
         }
         Stretch next = null;

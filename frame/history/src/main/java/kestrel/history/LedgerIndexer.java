@@ -39,7 +39,12 @@ final class LedgerIndexer {
     private boolean failing;
 
     LedgerIndexer(
-            Host host, Archive archive, Drafts drafts, LedgerIndex index, MarketIndex marketIndex, FailedReads failedReads) {
+            Host host,
+            Archive archive,
+            Drafts drafts,
+            LedgerIndex index,
+            MarketIndex marketIndex,
+            FailedReads failedReads) {
         this.host = host;
         this.archive = archive;
         this.index = index;
@@ -70,7 +75,12 @@ final class LedgerIndexer {
         } else if (marketIndex.hasWork()) {
             submit(source, log, marketIndex.stuckAt(), marketIndex::work, () -> {});
         } else if (merger.hasWork() && nowNanos >= mergeAt) {
-            submit(source, log, merger.stuckAt(), merger::work, () -> mergeAt = host.platform().nanos() + MERGE_RETRY_NANOS);
+            submit(
+                    source,
+                    log,
+                    merger.stuckAt(),
+                    merger::work,
+                    () -> mergeAt = host.platform().nanos() + MERGE_RETRY_NANOS);
         }
     }
 
@@ -85,7 +95,8 @@ final class LedgerIndexer {
             if (!failure.isEmpty()) {
                 onFailure.run();
                 if (!failing) {
-                    host.platform().note("cannot index the ledger, so searches will be slow until that works: " + failure);
+                    host.platform()
+                            .note("cannot index the ledger, so searches will be slow until that works: " + failure);
                 }
             }
             failing = !failure.isEmpty();

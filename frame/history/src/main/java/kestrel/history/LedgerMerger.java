@@ -126,7 +126,8 @@ final class LedgerMerger {
         for (int part = 0; part < parts.size(); part++) {
             Filer filer = new Filer(1 << part, sink);
             try {
-                for (long position = parts.get(part).from(); position < parts.get(part).to().position(); ) {
+                for (long position = parts.get(part).from();
+                        position < parts.get(part).to().position(); ) {
                     Entry entry = ledger.at(position, LogFiles.BULK_BYTES);
                     filer.file(entry);
                     position = entry.end();
@@ -162,8 +163,10 @@ final class LedgerMerger {
                     file(row.key(Row.Kind.TRADES, trade.pair, 0).withId(trade.tradeSeq));
                     file(row.key(Row.Kind.ACCOUNT, trade.makerAccount, 0).withId(trade.makerOrder));
                     file(row.key(Row.Kind.ACCOUNT, trade.takerAccount, 0).withId(trade.takerOrder));
-                } else if (kind == LedgerRecord.OPERATION && reader.operated().operation() instanceof RetireBatch move) {
-                    file(row.key(Row.Kind.RETIRED_BATCH, move.id().high(), move.id().low()));
+                } else if (kind == LedgerRecord.OPERATION
+                        && reader.operated().operation() instanceof RetireBatch move) {
+                    file(row.key(
+                            Row.Kind.RETIRED_BATCH, move.id().high(), move.id().low()));
                 } else if (kind == LedgerRecord.OPERATION) {
                     file(row.key(Row.Kind.OPERATIONS, 0, 0));
                     ReverseTrade reversal = reader.reversal();

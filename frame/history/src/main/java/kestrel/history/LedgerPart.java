@@ -85,7 +85,8 @@ sealed interface LedgerPart {
                     || (stretch.firstStamp() >= search.toStamp() && stretch.lastStamp() < search.endStamp())) {
                 return List.of();
             }
-            boolean isSummed = isEarlier && part.from == stretch.from() && to <= end && stretch.lastStamp() < search.endStamp();
+            boolean isSummed =
+                    isEarlier && part.from == stretch.from() && to <= end && stretch.lastStamp() < search.endStamp();
             try {
                 return stretch.level() == 0
                         ? openLeaf(part, isSummed)
@@ -105,7 +106,11 @@ sealed interface LedgerPart {
             }
             if (search.isOfReversals() && to <= end && head.unknown() == 0) {
                 Set<TradeId> trades = new HashSet<>();
-                file.forEach(Row.Kind.REVERSED, 0, Long.MAX_VALUE, row -> trades.add(new TradeId((int) row.first, row.second)));
+                file.forEach(
+                        Row.Kind.REVERSED,
+                        0,
+                        Long.MAX_VALUE,
+                        row -> trades.add(new TradeId((int) row.first, row.second)));
                 return List.of(new Reversals(part.from, to, trades));
             }
             return head.partsAmong(wantedParts(file)).stream()
@@ -130,7 +135,8 @@ sealed interface LedgerPart {
         private List<LedgerPart> openLeaf(Indexed part, boolean isSummed) {
             long to = part.stretch.to().position();
             Map<Integer, Long> sums = new TreeMap<>();
-            if (isSummed && index.reader().sums(part.stretch, search.owner(), (_, asset, units) -> sums.put(asset, units))) {
+            if (isSummed
+                    && index.reader().sums(part.stretch, search.owner(), (_, asset, units) -> sums.put(asset, units))) {
                 return List.of(new Summed(part.from, to, sums));
             }
             return Search.areMany(search.accounts()) ? List.of(new Whole(part.from, to)) : entriesOf(part);

@@ -84,7 +84,8 @@ final class LedgerSearch implements PageSearch {
 
     private void goThrough(LedgerPart part) {
         switch (part) {
-            case LedgerPart.Indexed leaf when leaf.stretch().level() == 0 && position == search.position() -> ahead.openFirst();
+            case LedgerPart.Indexed leaf
+            when leaf.stretch().level() == 0 && position == search.position() -> ahead.openFirst();
             case LedgerPart.Indexed _ -> ahead.openSeveral();
             case LedgerPart.Whole whole -> scan(whole.to());
             case LedgerPart.Entries entries -> takeNext(entries.positions());

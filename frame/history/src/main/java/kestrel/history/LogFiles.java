@@ -218,7 +218,11 @@ final class LogFiles {
         return load(archived, position, chain, wantedBytes)
                 && (own == null
                         || own.fileEnd(position) <= position
-                        || own.prove(new Cursor(position, buffers.block.chainAt(position)), end, BULK_BYTES, buffers.proof)
+                        || own.prove(
+                                        new Cursor(position, buffers.block.chainAt(position)),
+                                        end,
+                                        BULK_BYTES,
+                                        buffers.proof)
                                 != Proof.FALSE);
     }
 

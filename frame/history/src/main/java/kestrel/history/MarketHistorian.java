@@ -68,7 +68,11 @@ final class MarketHistorian implements Agent {
                 parts.catchUp(view, ledger.open(Objects.requireNonNull(segments), archive, Math.max(end, view.end())));
                 page = MarketSearch.run(query, parts, asOfStamp);
                 parts.rest();
-            } catch (MarketFile.Damaged | MergedFile.Damaged | LogFiles.Unreadable | UncheckedIOException | MalformedException e) {
+            } catch (MarketFile.Damaged
+                    | MergedFile.Damaged
+                    | LogFiles.Unreadable
+                    | UncheckedIOException
+                    | MalformedException e) {
                 if (e instanceof MarketFile.Damaged damaged) {
                     index.onDamaged(damaged.span);
                 }
@@ -109,7 +113,8 @@ final class MarketHistorian implements Agent {
         host.mesh()
                 .onLongCall(
                         MessageType.ASK_MARKET,
-                        (question, caller) -> waiting.add(new Asked(question, caller, host.platform().nanos())));
+                        (question, caller) -> waiting.add(
+                                new Asked(question, caller, host.platform().nanos())));
     }
 
     @Override

@@ -135,7 +135,8 @@ final class MarketIndex {
 
     private void markSound(Span span) {
         Span.Name name = span.name();
-        sound.removeIf(part -> part.from() >= name.from() && part.from() < name.to().position());
+        sound.removeIf(
+                part -> part.from() >= name.from() && part.from() < name.to().position());
         sound.add(name);
     }
 

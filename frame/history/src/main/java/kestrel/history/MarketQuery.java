@@ -14,7 +14,8 @@ import kestrel.protocol.Encoder;
  * @param limit of trades or candles, for each listing
  * @param keyId see {@link Search#keyId}
  */
-public record MarketQuery(Kind kind, List<Integer> pairs, long widthMicros, long from, long to, int limit, String keyId) {
+public record MarketQuery(
+        Kind kind, List<Integer> pairs, long widthMicros, long from, long to, int limit, String keyId) {
     public static final long LATEST = -1;
 
     /** How long an asker waits for the answer, which is longer than a twin waits for its ledger. */
@@ -53,6 +54,12 @@ public record MarketQuery(Kind kind, List<Integer> pairs, long widthMicros, long
     /** After the stamp. */
     static MarketQuery read(Decoder in) {
         return new MarketQuery(
-                in.code(Kind.values()), in.list(Decoder::count), in.varint(), in.signed(), in.varint(), in.count(), Search.readKey(in));
+                in.code(Kind.values()),
+                in.list(Decoder::count),
+                in.varint(),
+                in.signed(),
+                in.varint(),
+                in.count(),
+                Search.readKey(in));
     }
 }

@@ -47,7 +47,8 @@ final class MergedOrders {
                     accounts,
                     row -> LongStream.of(orders).anyMatch(order -> order == OrderIndex.ANY_ORDER || row.covers(order)));
             IntStream.range(0, parts.size())
-                    .filter(part -> (wanted & 1 << part) == 0 && !covered.get(part).equals(UNKNOWN))
+                    .filter(part ->
+                            (wanted & 1 << part) == 0 && !covered.get(part).equals(UNKNOWN))
                     .forEach(part -> parts.set(part, covered.get(part)));
         } catch (MergedFile.Damaged _) {
             if (folder.disk().exists(path(whole))) {
@@ -112,7 +113,9 @@ final class MergedOrders {
             if (folder.disk().exists(path(part))) {
                 paths.put(covered.size(), path(part));
                 try (MergedFile file = MergedFile.open(folder, path(part))) {
-                    all = readHead(file, part).stream().reduce(MergedOrders::join).orElseThrow();
+                    all = readHead(file, part).stream()
+                            .reduce(MergedOrders::join)
+                            .orElseThrow();
                 }
             }
             covered.add(all);
@@ -155,7 +158,9 @@ final class MergedOrders {
     }
 
     private Encoder writeHead(List<Skip> covered) {
-        return new Encoder().varint(segmentBytes).list(covered, (part, out) -> out.signed(part.from()).signed(part.to()));
+        return new Encoder()
+                .varint(segmentBytes)
+                .list(covered, (part, out) -> out.signed(part.from()).signed(part.to()));
     }
 
     private List<Skip> readHead(MergedFile file, Closed whole) {

@@ -28,14 +28,16 @@ record MergedStretch(List<Stretch> parts, int unknown) {
 
     Encoder write() {
         return new Encoder()
-                .list(parts, (part, out) -> out.varint(part.level())
-                        .varint(part.from())
-                        .varint(part.to().position())
-                        .i32(part.to().chain())
-                        .varint(part.lastEntry())
-                        .varint(part.firstStamp())
-                        .varint(part.lastStamp())
-                        .varint(part.bucketBits()))
+                .list(
+                        parts,
+                        (part, out) -> out.varint(part.level())
+                                .varint(part.from())
+                                .varint(part.to().position())
+                                .i32(part.to().chain())
+                                .varint(part.lastEntry())
+                                .varint(part.firstStamp())
+                                .varint(part.lastStamp())
+                                .varint(part.bucketBits()))
                 .varint(unknown);
     }
 

@@ -30,7 +30,11 @@ final class Merger {
     static void mergeFiles(Drafts drafts, String path, Map<Integer, String> parts, Encoder head) {
         Map<String, Integer> bits =
                 parts.entrySet().stream().collect(Collectors.toMap(Map.Entry::getValue, part -> 1 << part.getKey()));
-        store(drafts, path, head, out -> addFiles(drafts, bits.keySet().stream().sorted().toList(), bits, out));
+        store(
+                drafts,
+                path,
+                head,
+                out -> addFiles(drafts, bits.keySet().stream().sorted().toList(), bits, out));
     }
 
     /**
@@ -99,7 +103,8 @@ final class Merger {
         List<MergedFileWriter.Source> sources = new ArrayList<>();
         try {
             for (String path : paths) {
-                sources.add(new MergedFileWriter.Source(MergedFile.open(drafts.folder(), path), bits.getOrDefault(path, 0)));
+                sources.add(new MergedFileWriter.Source(
+                        MergedFile.open(drafts.folder(), path), bits.getOrDefault(path, 0)));
             }
             out.addAll(sources);
         } finally {

@@ -63,7 +63,8 @@ final class OrderIndexer {
                     && host.tuning().recordMicros() > 0) {
                 long stored = log.stored();
                 long count = stored / log.options().segmentBytes();
-                if (count != sealed.getOrDefault(service, 0L) || (count > 0 && records.apply(service).index().merged().hasDamage())) {
+                if (count != sealed.getOrDefault(service, 0L)
+                        || (count > 0 && records.apply(service).index().merged().hasDamage())) {
                     sealed.put(service, count);
                     index(service, log.segments(), stored);
                 }
@@ -107,7 +108,9 @@ final class OrderIndexer {
                 index.write(log, start, scratch);
             }
             List<OrderSkips.Closed> unmerged = index.merged().unmerged(log);
-            unmerged.stream().limit(MERGES_PER_TURN).forEach(whole -> index.merged().write(whole, log, index.drafts(), merger));
+            unmerged.stream()
+                    .limit(MERGES_PER_TURN)
+                    .forEach(whole -> index.merged().write(whole, log, index.drafts(), merger));
             return new Outcome("", unmerged.size() > MERGES_PER_TURN);
         } catch (MergedFile.Damaged | UncheckedIOException | MalformedException e) {
             return new Outcome(String.valueOf(e.getMessage()), true);

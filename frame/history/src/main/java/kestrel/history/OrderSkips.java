@@ -21,7 +21,9 @@ final class OrderSkips {
 
         List<Closed> parts() {
             long each = count / Span.FAN_OUT;
-            return LongStream.range(0, Span.FAN_OUT).mapToObj(part -> new Closed(first + part * each, each)).toList();
+            return LongStream.range(0, Span.FAN_OUT)
+                    .mapToObj(part -> new Closed(first + part * each, each))
+                    .toList();
         }
     }
 
@@ -67,9 +69,8 @@ final class OrderSkips {
     Frontier<Part> from(long position) {
         long segmentBytes = index.segmentBytes();
         long sealed = log.end() / segmentBytes;
-        long first = position / segmentBytes < sealed
-                ? log.fileFrom(position).orElse(log.end()) / segmentBytes
-                : sealed;
+        long first =
+                position / segmentBytes < sealed ? log.fileFrom(position).orElse(log.end()) / segmentBytes : sealed;
         if (first < sealed && startOf(first).orElse(0) < position) {
             first++;
         }

@@ -76,7 +76,9 @@ public final class RequestSearch implements PageSearch {
     }
 
     private boolean isFull() {
-        return position - start >= Page.MAX_READ_BYTES || foundBytes >= Page.FULL_BYTES || found.size() >= Page.MAX_ENTRIES;
+        return position - start >= Page.MAX_READ_BYTES
+                || foundBytes >= Page.FULL_BYTES
+                || found.size() >= Page.MAX_ENTRIES;
     }
 
     private void readNext() {

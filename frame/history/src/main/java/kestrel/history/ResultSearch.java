@@ -47,7 +47,8 @@ final class ResultSearch implements PageSearch {
             isWanted = isWanted || (accounts.test(account) && (!isOfOrder || order == search.id()));
             return false;
         };
-        position = search.position() == 0 && search.fromStamp() > 0 ? log.seek(0, search.fromStamp()) : search.position();
+        position =
+                search.position() == 0 && search.fromStamp() > 0 ? log.seek(0, search.fromStamp()) : search.position();
         skips = (isOfOrder
                         ? OrderSkips.forwards(log, index, Accounts.range(search.owner(), search.owner()), search.id())
                         : OrderSkips.forwards(log, index, search.accounts(), OrderIndex.ANY_ORDER))
@@ -63,12 +64,11 @@ final class ResultSearch implements PageSearch {
             return false;
         }
         OrderSkips.Part next = skips.first();
-        long unskipped =
-                switch (next) {
-                    case null -> log.end();
-                    case OrderSkips.Closed closed -> closed.first() * index.segmentBytes();
-                    case OrderSkips.Skip skip -> skip.from();
-                };
+        long unskipped = switch (next) {
+            case null -> log.end();
+            case OrderSkips.Closed closed -> closed.first() * index.segmentBytes();
+            case OrderSkips.Skip skip -> skip.from();
+        };
         if (afterGap || position < unskipped) {
             do {
                 readNext();

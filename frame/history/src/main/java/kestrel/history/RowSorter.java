@@ -64,7 +64,11 @@ final class RowSorter {
         }
         for (int width = 1; width < size; width *= 2) {
             for (int start = 0; start < size; start += 2 * width) {
-                merge(from + start, from + Math.min(size, start + width), from + Math.min(size, start + 2 * width), to + start);
+                merge(
+                        from + start,
+                        from + Math.min(size, start + width),
+                        from + Math.min(size, start + 2 * width),
+                        to + start);
             }
             int sorted = to;
             to = from;
@@ -84,7 +88,9 @@ final class RowSorter {
     }
 
     private boolean isBefore(int one, int other) {
-        int word = rows[one + KIND] != rows[other + KIND] ? KIND : rows[one + FIRST] != rows[other + FIRST] ? FIRST : SECOND;
+        int word = rows[one + KIND] != rows[other + KIND]
+                ? KIND
+                : rows[one + FIRST] != rows[other + FIRST] ? FIRST : SECOND;
         return rows[one + word] < rows[other + word];
     }
 

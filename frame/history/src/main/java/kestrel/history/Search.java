@@ -70,7 +70,14 @@ public record Search(
     private static final long LESS = 1;
 
     private Search(
-            Topic topic, long owner, long id, long fromStamp, long toStamp, long endStamp, Accounts accounts, long position) {
+            Topic topic,
+            long owner,
+            long id,
+            long fromStamp,
+            long toStamp,
+            long endStamp,
+            Accounts accounts,
+            long position) {
         this(topic, owner, id, fromStamp, toStamp, endStamp, accounts, position, "");
     }
 
@@ -167,7 +174,15 @@ public record Search(
     /** As if the log ended just before this stamp. */
     public Search before(long stamp) {
         return new Search(
-                topic, owner, id, fromStamp, Math.min(toStamp, stamp), Math.min(endStamp, stamp), accounts, position, keyId);
+                topic,
+                owner,
+                id,
+                fromStamp,
+                Math.min(toStamp, stamp),
+                Math.min(endStamp, stamp),
+                accounts,
+                position,
+                keyId);
     }
 
     public Search from(long next) {

@@ -114,7 +114,8 @@ final class SearchTurns implements Agent {
     private void run(Line line, Question question) {
         leastSpentNanos = line.spentNanos;
         // Another that asks nothing now is remembered only while it is ahead.
-        lines.values().removeIf(any -> !any.equals(line) && any.questions.isEmpty() && any.spentNanos <= leastSpentNanos);
+        lines.values()
+                .removeIf(any -> !any.equals(line) && any.questions.isEmpty() && any.spentNanos <= leastSpentNanos);
         running = question;
         isRunningRefused = false;
         startedNanos = clock.getAsLong();

@@ -59,7 +59,9 @@ final class Span {
     private static Span of(Stretch stretch, LedgerIndex index) {
         return new Span(
                 new Name(stretch.level(), stretch.from(), stretch.to()),
-                () -> index.partsOf(stretch).stream().map(part -> of(part, index)).toList());
+                () -> index.partsOf(stretch).stream()
+                        .map(part -> of(part, index))
+                        .toList());
     }
 
     private static boolean isOneLevel(List<Span> spans) {

@@ -52,7 +52,8 @@ record Stretch(int level, long from, Cursor to, long lastEntry, long firstStamp,
     static Stretch over(List<Stretch> parts) {
         Stretch last = parts.getLast();
         long firstStamp = parts.stream().mapToLong(Stretch::firstStamp).min().orElseThrow();
-        return new Stretch(last.level + 1, parts.getFirst().from, last.to, last.lastEntry, firstStamp, last.lastStamp, 0);
+        return new Stretch(
+                last.level + 1, parts.getFirst().from, last.to, last.lastEntry, firstStamp, last.lastStamp, 0);
     }
 
     /** Null if the file is missing, damaged or of another format, since it can be made again. */

@@ -412,7 +412,9 @@ class LedgerSearchTest {
             Page page = run(new LatestTrades(search.forKey("key"), files, index));
             fills.addAll(page.fillsOf(account));
             given = (page.next() == newest ? given : 0)
-                    + page.entries().stream().filter(entry -> entry.stamp() == page.next()).count();
+                    + page.entries().stream()
+                            .filter(entry -> entry.stamp() == page.next())
+                            .count();
             newest = page.next();
         }
         assertThat(fills)
@@ -431,8 +433,7 @@ class LedgerSearchTest {
         Map<Integer, Long> opening = new TreeMap<>();
         for (long next = 0; next != Page.END; ) {
             Encoder sent = new Encoder();
-            run(new LedgerSearch(search.from(next), files, index))
-                    .write(sent);
+            run(new LedgerSearch(search.from(next), files, index)).write(sent);
             Page page = Page.read(new Decoder().wrap(sent));
             page.opening().forEach((asset, units) -> opening.merge(asset, units, Long::sum));
             page.forEachRecord((stamp, kind, reader) -> found.add(describe(stamp, kind, reader)));

@@ -38,7 +38,9 @@ class MergedFileTest {
                 read.add(describe(file.row));
             }
         }
-        assertThat(read).isEqualTo(expected.values().stream().map(MergedFileTest::describe).toList());
+        assertThat(read)
+                .isEqualTo(
+                        expected.values().stream().map(MergedFileTest::describe).toList());
         assertThat(disk.files("index")).containsExactly(PATH);
     }
 
@@ -59,8 +61,10 @@ class MergedFileTest {
 
         try (MergedFile file = MergedFile.open(drafts.folder(), PATH)) {
             for (long i = 0; i < rows; i += 4999) {
-                assertThat(file.partsWith(Row.Kind.RETIRED_BATCH, i * step, -1, _ -> true)).isEqualTo(1 + i % 255);
-                assertThat(file.partsWith(Row.Kind.RETIRED_BATCH, i * step, 0, _ -> true)).isZero();
+                assertThat(file.partsWith(Row.Kind.RETIRED_BATCH, i * step, -1, _ -> true))
+                        .isEqualTo(1 + i % 255);
+                assertThat(file.partsWith(Row.Kind.RETIRED_BATCH, i * step, 0, _ -> true))
+                        .isZero();
             }
         }
     }
@@ -90,13 +94,17 @@ class MergedFileTest {
         Row row = switch (random.nextInt(3)) {
             case 0 -> new Row().key(Row.Kind.RETIRED_BATCH, random.nextLong(), random.nextLong());
             case 1 -> new Row().key(Row.Kind.ACCOUNT, random.nextInt(5000), 0).withId(random.nextLong());
-            default -> new Row().key(Row.Kind.SUM, random.nextInt(5000), random.nextInt(3)).withSum(random.nextInt());
+            default ->
+                new Row()
+                        .key(Row.Kind.SUM, random.nextInt(5000), random.nextInt(3))
+                        .withSum(random.nextInt());
         };
         row.parts = row.kind == Row.Kind.SUM ? 0 : 1 << random.nextInt(Span.FAN_OUT);
         return row;
     }
 
     private static String describe(Row row) {
-        return List.of(row.kind, row.first, row.second, row.parts, row.low, row.high).toString();
+        return List.of(row.kind, row.first, row.second, row.parts, row.low, row.high)
+                .toString();
     }
 }

@@ -54,8 +54,9 @@ class OldLedgerTest {
         Map<String, List<Integer>> requests = new LinkedHashMap<>();
         for (int leaves : new int[] {7, 63, 511}) {
             growTo(leaves);
-            readers().forEach((name, reader) ->
-                    requests.computeIfAbsent(name, _ -> new ArrayList<>()).add(disk.requestsOf(reader)));
+            readers()
+                    .forEach((name, reader) -> requests.computeIfAbsent(name, _ -> new ArrayList<>())
+                            .add(disk.requestsOf(reader)));
         }
 
         assertThat(requests).allSatisfy((name, counts) -> {
@@ -97,9 +98,13 @@ class OldLedgerTest {
         for (PageSearch search : List.of(
                 new LatestTrades(Search.latest(QUIET, 100, Long.MAX_VALUE, 0, Long.MAX_VALUE), files(), index),
                 new ReversedTrades()
-                        .marking(new LedgerSearch(Search.of(Search.Topic.TRADE, 0, 1), files(), index), files(), index))) {
+                        .marking(
+                                new LedgerSearch(Search.of(Search.Topic.TRADE, 0, 1), files(), index),
+                                files(),
+                                index))) {
             for (boolean[] goesOn = {true}; goesOn[0]; ) {
-                assertThat(disk.requestsOf(() -> goesOn[0] = search.advance(true))).isLessThan(4);
+                assertThat(disk.requestsOf(() -> goesOn[0] = search.advance(true)))
+                        .isLessThan(4);
             }
             assertThat(search.page().fillsOf(QUIET)).hasSizeLessThan(2);
         }
@@ -132,23 +137,33 @@ class OldLedgerTest {
         long lately = Stamp.at(last);
         return Map.of(
                 "a start", this::start,
-                "a quiet account's fills", () -> assertThat(fills(QUIET)).singleElement().matches(Fill::reversed),
+                "a quiet account's fills",
+                        () -> assertThat(fills(QUIET)).singleElement().matches(Fill::reversed),
                 "a new account's", () -> assertThat(fills(99)).isEmpty(),
-                "a quiet account's history", () -> requireOne(Search.of(Search.Topic.ACCOUNT, QUIET, 0).between(0, Stamp.at(2))),
-                "its feed", () -> assertThat(find(Search.postTrade(Accounts.range(QUIET, QUIET)))).hasSize(1),
+                "a quiet account's history",
+                        () -> requireOne(
+                                Search.of(Search.Topic.ACCOUNT, QUIET, 0).between(0, Stamp.at(2))),
+                "its feed",
+                        () -> assertThat(find(Search.postTrade(Accounts.range(QUIET, QUIET))))
+                                .hasSize(1),
                 "a trade to reverse", () -> requireOne(Search.of(Search.Topic.TRADE, 0, last / 2)),
                 "a busy account's order", () -> requireOne(Search.of(Search.Topic.ORDER, BUSY, last / 2)),
-                "its statement", () -> {
-                    Page page = find(Search.of(Search.Topic.STATEMENT, BUSY, 0).between(lately, Long.MAX_VALUE)).getFirst();
-                    assertThat(page.opening()).containsEntry(0, -10 * (last - 2));
-                },
+                "its statement",
+                        () -> {
+                            Page page = find(Search.of(Search.Topic.STATEMENT, BUSY, 0)
+                                            .between(lately, Long.MAX_VALUE))
+                                    .getFirst();
+                            assertThat(page.opening()).containsEntry(0, -10 * (last - 2));
+                        },
                 "a retired batch", () -> requireOne(Search.retirementsOf(BATCH)),
-                "the reversals", () -> assertThat(find(Search.reversals()).getFirst().reversals())
-                        .containsExactly(new TradeId(0, 1)));
+                "the reversals",
+                        () -> assertThat(find(Search.reversals()).getFirst().reversals())
+                                .containsExactly(new TradeId(0, 1)));
     }
 
     private void requireOne(Search search) {
-        assertThat(find(search).stream().flatMap(page -> page.entries().stream())).hasSize(1);
+        assertThat(find(search).stream().flatMap(page -> page.entries().stream()))
+                .hasSize(1);
     }
 
     private List<Page> find(Search search) {

@@ -35,7 +35,8 @@ class OldRecordTest {
 
     private final CountingDisk disk = new CountingDisk();
     private final Folder folder = new Folder(disk, "log", 7);
-    private final OrderIndex index = new OrderIndex(new Drafts(new Folder(disk, "index", 7), "twin", _ -> true), SEGMENT_BYTES);
+    private final OrderIndex index =
+            new OrderIndex(new Drafts(new Folder(disk, "index", 7), "twin", _ -> true), SEGMENT_BYTES);
     private final Log log = Log.open(
             new Segments(folder),
             Cursor.START,
@@ -53,12 +54,20 @@ class OldRecordTest {
             growTo(segments, order -> order == 1 ? QUIET : BUSY);
             long middle = owners.size() / 2;
             Map.<String, Runnable>of(
-                            "closed orders", () -> assertThat(closed(QUIET, Long.MAX_VALUE)).containsExactly(1L),
-                            "a later page", () -> assertThat(closedPage(BUSY, middle).entries()).hasSize(10),
-                            "the feed", () -> assertThat(stamps(Search.eventsOf(Accounts.range(QUIET, 9999), 1000))).containsExactly(1L),
-                            "an order", () -> assertThat(stamps(Search.of(Search.Topic.ORDER, BUSY, middle))).containsExactly(middle))
-                    .forEach((name, reader) ->
-                            requests.computeIfAbsent(name, _ -> new ArrayList<>()).add(disk.requestsOf(reader)));
+                            "closed orders",
+                                    () -> assertThat(closed(QUIET, Long.MAX_VALUE))
+                                            .containsExactly(1L),
+                            "a later page",
+                                    () -> assertThat(closedPage(BUSY, middle).entries())
+                                            .hasSize(10),
+                            "the feed",
+                                    () -> assertThat(stamps(Search.eventsOf(Accounts.range(QUIET, 9999), 1000)))
+                                            .containsExactly(1L),
+                            "an order",
+                                    () -> assertThat(stamps(Search.of(Search.Topic.ORDER, BUSY, middle)))
+                                            .containsExactly(middle))
+                    .forEach((name, reader) -> requests.computeIfAbsent(name, _ -> new ArrayList<>())
+                            .add(disk.requestsOf(reader)));
         }
 
         assertThat(requests).allSatisfy((name, counts) -> {
@@ -95,7 +104,8 @@ class OldRecordTest {
         requireRightAnswers();
         indexAll();
 
-        merged.forEach((path, bytes) -> assertThat(disk.files.readAll(path)).as(path).isEqualTo(bytes));
+        merged.forEach(
+                (path, bytes) -> assertThat(disk.files.readAll(path)).as(path).isEqualTo(bytes));
     }
 
     @Test
@@ -106,7 +116,8 @@ class OldRecordTest {
         indexAll(new Segments(folder));
 
         SkippedRanges lacks = new SkippedRanges();
-        Page page = new ClosedOrderSearch(closedSearch(9999, Long.MAX_VALUE), files(new Segments(folder)), index, lacks).run();
+        Page page = new ClosedOrderSearch(closedSearch(9999, Long.MAX_VALUE), files(new Segments(folder)), index, lacks)
+                .run();
         assertThat(page.entries()).singleElement().matches(Page.Found::isGap);
         assertThat(lacks.holes()).hasSize(1);
 
@@ -121,8 +132,12 @@ class OldRecordTest {
 
         indexAll(new Segments(folder));
 
-        assertThat(disk.list("index")).filteredOn(name -> name.endsWith(".merged1")).hasSize(8);
-        assertThat(disk.list("index")).filteredOn(name -> name.endsWith(".merged2")).hasSize(1);
+        assertThat(disk.list("index"))
+                .filteredOn(name -> name.endsWith(".merged1"))
+                .hasSize(8);
+        assertThat(disk.list("index"))
+                .filteredOn(name -> name.endsWith(".merged2"))
+                .hasSize(1);
     }
 
     private long anyAccount() {
@@ -138,9 +153,11 @@ class OldRecordTest {
                 }
             }
             assertThat(closed(account, Long.MAX_VALUE)).isEqualTo(orders.reversed());
-            assertThat(stamps(Search.eventsOf(Accounts.range(account, account), 1000))).isEqualTo(orders);
+            assertThat(stamps(Search.eventsOf(Accounts.range(account, account), 1000)))
+                    .isEqualTo(orders);
             for (long order : orders.subList(0, Math.min(2, orders.size()))) {
-                assertThat(stamps(Search.of(Search.Topic.ORDER, account, order))).containsExactly(order);
+                assertThat(stamps(Search.of(Search.Topic.ORDER, account, order)))
+                        .containsExactly(order);
             }
         }
     }
@@ -149,7 +166,9 @@ class OldRecordTest {
         List<Long> orders = new ArrayList<>();
         for (long newest = newestStamp; newest >= 0; ) {
             Page page = closedPage(account, newest);
-            page.entries().stream().map(entry -> ClosedOrder.readAlone(entry.read()).clientOrderId()).forEach(orders::add);
+            page.entries().stream()
+                    .map(entry -> ClosedOrder.readAlone(entry.read()).clientOrderId())
+                    .forEach(orders::add);
             assertThat(page.next()).isLessThanOrEqualTo(newest);
             newest = page.next() - 1;
         }
@@ -157,7 +176,8 @@ class OldRecordTest {
     }
 
     private Page closedPage(long account, long newestStamp) {
-        return run(new ClosedOrderSearch(closedSearch(account, newestStamp), files(log.segments()), index, new SkippedRanges()));
+        return run(new ClosedOrderSearch(
+                closedSearch(account, newestStamp), files(log.segments()), index, new SkippedRanges()));
     }
 
     private static Search closedSearch(long account, long newestStamp) {

@@ -27,7 +27,8 @@ class OrderIndexTest {
 
     private final SimDisk disk = new SimDisk(new Random(1));
     private final Folder folder = new Folder(disk, "log", 7);
-    private final OrderIndex index = new OrderIndex(new Drafts(new Folder(disk, "index", 7), "twin", _ -> true), SEGMENT_BYTES);
+    private final OrderIndex index =
+            new OrderIndex(new Drafts(new Folder(disk, "index", 7), "twin", _ -> true), SEGMENT_BYTES);
     private long end;
 
     @BeforeEach

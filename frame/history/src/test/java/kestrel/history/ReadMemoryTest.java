@@ -40,7 +40,8 @@ class ReadMemoryTest {
     void fills() {
         LogFiles ledger = write(30_000, (number, entry) -> writeTrades(1, entry));
 
-        requireLittle(() -> new LatestTrades(Search.latest(ACCOUNT, 10, Long.MAX_VALUE, 0, Long.MAX_VALUE), ledger, index));
+        requireLittle(
+                () -> new LatestTrades(Search.latest(ACCOUNT, 10, Long.MAX_VALUE, 0, Long.MAX_VALUE), ledger, index));
     }
 
     @Test
@@ -59,7 +60,8 @@ class ReadMemoryTest {
         });
         Search search = Search.closed(ACCOUNT, Request.ALL_PAIRS, 10, Long.MAX_VALUE, Long.MAX_VALUE);
 
-        requireLittle(() -> new ClosedOrderSearch(search, log, new OrderIndex(drafts, SEGMENT_BYTES), new SkippedRanges()));
+        requireLittle(
+                () -> new ClosedOrderSearch(search, log, new OrderIndex(drafts, SEGMENT_BYTES), new SkippedRanges()));
     }
 
     private static void requireLittle(Supplier<PageSearch> searches) {

@@ -26,7 +26,8 @@ public final class BucketDisk implements Disk {
 
     /** For all of a process's buckets. They start as they are first needed, and stay, since each has buffers of its own. */
     private static final ExecutorService READERS = Executors.newFixedThreadPool(
-            READS_AT_ONCE, Thread.ofPlatform().name("bucket-reader-", 0).daemon().factory());
+            READS_AT_ONCE,
+            Thread.ofPlatform().name("bucket-reader-", 0).daemon().factory());
 
     static {
         // The JDK keeps only five idle connections to a server, and each new one costs a handshake.

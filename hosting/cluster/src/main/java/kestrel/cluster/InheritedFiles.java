@@ -35,7 +35,8 @@ import kestrel.platform.DiskFile;
  * any thread.
  */
 public final class InheritedFiles {
-    private static final Pattern NUMBERED = Pattern.compile("00[0-9]{18}\\.(segment|snapshot|index|market[0-9]|merged[0-9]+)");
+    private static final Pattern NUMBERED =
+            Pattern.compile("00[0-9]{18}\\.(segment|snapshot|index|market[0-9]|merged[0-9]+)");
     private static final int DIGITS = 20;
     private static final int READ_BYTES = 1 << 20;
 

@@ -47,7 +47,8 @@ class OldVenueTest extends FixScene {
 
         List<Fill> fills = ask(client -> client.fills(QUIET, 100));
         assertThat(fills).singleElement().matches(Fill::reversed);
-        assertThat(ask(client -> client.closedOrders(QUIET, Request.ALL_PAIRS, 100, FillsMark.NEWEST)).rows())
+        assertThat(ask(client -> client.closedOrders(QUIET, Request.ALL_PAIRS, 100, FillsMark.NEWEST))
+                        .rows())
                 .map(ClosedOrder::clientOrderId)
                 .containsExactly(1L);
         run(2000);
@@ -66,6 +67,8 @@ class OldVenueTest extends FixScene {
     }
 
     private List<String> files(String folder, String suffix) {
-        return archive.files(folder).stream().filter(path -> path.endsWith(suffix)).toList();
+        return archive.files(folder).stream()
+                .filter(path -> path.endsWith(suffix))
+                .toList();
     }
 }

@@ -34,6 +34,9 @@ public final class ArchiveTurns {
 
     private final Archive archive;
     private final Folder folder;
+    /** No note counts for entries before this. */
+    private long distrustedEnd;
+
     private long seenEnd;
     private int waits;
     private @Nullable Stretch seenClaim;
@@ -44,6 +47,16 @@ public final class ArchiveTurns {
     public ArchiveTurns(Archive archive) {
         this.archive = archive;
         folder = archive.folder();
+    }
+
+    /** After a start or a doubt. All that the archive holds now may have been damaged since anybody read it back. */
+    public void distrustStored() {
+        distrustedEnd = Math.max(distrustedEnd, archive.relisted().fileEnd(Long.MAX_VALUE));
+    }
+
+    /** Whether the replica must read back the entries at this cursor itself, whatever the others do. */
+    public boolean distrusts(Cursor from) {
+        return from.position() < distrustedEnd;
     }
 
     /** For entries that this replica has read back from storage after a sync, or has {@linkplain #skipReadBack skipped}. */

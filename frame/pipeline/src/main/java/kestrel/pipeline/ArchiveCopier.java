@@ -222,8 +222,9 @@ final class ArchiveCopier {
         archivedFrom = known == null ? segment : archivedFrom;
         long readBackFrom = archivedFrom;
         boolean isLong = archive.changesFiles() && end - position >= LEAST_SHARED_BYTES;
-        // After a start, a doubt or a failure, a replica takes nobody's word.
-        boolean shares = mayShare && isLong && known != null && failure == null;
+        // After a start, a doubt or a failure, a replica takes nobody's word for what the archive has by then.
+        boolean distrusts = archive.changesFiles() && (archived == null || failure != null);
+        boolean mayTakeTurns = mayShare && isLong && known != null;
         // A shorter stretch is read from the files, which shows damage there long before the next check would.
         CachedEntries cached = isLong ? log.cachedBetween(position, end) : CachedEntries.NONE;
         boolean isReliedOn = isSealed || policy.hasBackup();
@@ -240,6 +241,10 @@ final class ArchiveCopier {
                     return new Result.Full(size(archive.segments()));
                 }
                 Cursor from = known != null ? known : segments.startCursor(segment);
+                if (distrusts) {
+                    turns.distrustStored();
+                }
+                boolean shares = from != null && mayTakeTurns && !distrusts && !turns.distrusts(from);
                 from = from != null && shares ? turns.skipReadBack(segments, from, end, scratch) : from;
                 boolean waits = from != null && shares && from.position() < end && !turns.tryClaim(from, end);
                 if (waits && Objects.equals(from, known)) {

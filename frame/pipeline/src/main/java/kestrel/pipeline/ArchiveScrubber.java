@@ -70,6 +70,11 @@ final class ArchiveScrubber {
     private boolean wantsEarlier;
 
     private boolean hasPassed;
+    /** Whether the pass that is under way has passed over files, for their sizes or on the word of an earlier run. */
+    private boolean skips;
+    /** Whether the last pass did. */
+    private boolean hasSkipped;
+
     private long passEnd;
     private volatile long logStart;
     private long verified;
@@ -84,6 +89,7 @@ final class ArchiveScrubber {
     private long restUntil;
     private long dueAt;
     private long passStartedAt = -1;
+    private long passEndedAt;
 
     ArchiveScrubber(
             Host host,
@@ -159,6 +165,14 @@ final class ArchiveScrubber {
         return verified;
     }
 
+    /**
+     * Whether this run has yet to read some of the archive, while another replica may have a sound copy of that. The first pass is quick,
+     * so that a start takes no longer as the venue ages, but no other copy may be let go on it.
+     */
+    boolean owesFullPass() {
+        return (hasSkipped || skips) && !host.archiveSharing.isSharedWith(store.peers());
+    }
+
     void onReadBack(long start, long end) {
         verified = verified >= start ? Math.max(verified, end) : verified;
     }
@@ -187,7 +201,12 @@ final class ArchiveScrubber {
         if (busy || nowNanos < dueAt) {
             return busy ? Agent.IDLE : dueAt;
         }
-        if (passStartedAt < 0 && (suspected || (restUntil > 0 && nowNanos >= restUntil))) {
+        if (owesFullPass()) {
+            host.archiveSharing.ask(store.peers(), nowNanos);
+        }
+        // The others get a moment to show that they use this archive too.
+        long passAt = owesFullPass() ? passEndedAt + RETRY_NANOS : restUntil;
+        if (passStartedAt < 0 && (suspected || (restUntil > 0 && nowNanos >= passAt))) {
             urgent = suspected;
             suspected = false;
             restUntil = 0;
@@ -258,6 +277,7 @@ final class ArchiveScrubber {
                     resumed -> {
                         keptPoint = resumed.kept;
                         cursor = resumed.from;
+                        skips |= !resumed.from.equals(reached);
                         verified = Math.max(verified, resumed.from.position());
                         resume(0);
                     });
@@ -319,6 +339,7 @@ final class ArchiveScrubber {
         verified = Math.max(verified, start);
         losses.values().removeIf(loss -> loss.first().position() < start || !loss.isOwed());
         passEnd = end;
+        skips = false;
         passStartedAt = host.platform().nanos();
         if (!lacked && lacksStart(policies.get())) {
             host.platform()
@@ -356,7 +377,8 @@ final class ArchiveScrubber {
             long next = gap.first().position();
             if (next > from.position()) {
                 cursor = gap.first();
-                boolean isAwaited = next > verified;
+                skips |= next <= bySizeUntil;
+                boolean isAwaited = next > verified || owesFullPass();
                 verified = Math.max(verified, next);
                 resume(host.bookScrub(
                         Math.min(next - from.position(), next <= bySizeUntil ? 1 : ArchiveReader.READ_BYTES),
@@ -425,11 +447,13 @@ final class ArchiveScrubber {
         unreachable = false;
         repairing = false;
         hasPassed = true;
+        hasSkipped = skips;
         if (gapNoted && losses.values().stream().noneMatch(Loss::isOwed)) {
             gapNoted = false;
             host.platform().note("the archive is whole again");
         }
         if (passStartedAt >= 0 && restUntil == 0) {
+            passEndedAt = nowNanos;
             restUntil = nowNanos + Math.max(intervalNanos, REST_PER_WORK * (nowNanos - passStartedAt));
         }
         passStartedAt = -1;

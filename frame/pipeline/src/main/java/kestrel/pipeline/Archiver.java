@@ -139,11 +139,20 @@ final class Archiver {
     /** See {@link Store#confirmsLack}. */
     boolean confirmsLack(Log log, List<Long> holes) {
         holes.forEach(scrubber::suspect);
-        return integrity(log).isVerified() && holes.stream().noneMatch(scrubber::expects);
+        return knownIntegrity(log).isVerified() && holes.stream().noneMatch(scrubber::expects);
     }
 
     /** For a log that is whole. */
     ReplicaIntegrity integrity(Log log) {
+        ReplicaIntegrity known = knownIntegrity(log);
+        ArchivePolicy policy = policy();
+        return known.isVerified() && policy != null && !needsNothing(policy) && scrubber.owesFullPass()
+                ? ReplicaIntegrity.ARCHIVE_UNCHECKED
+                : known;
+    }
+
+    /** The same, but the first pass after a start is enough. That will do for whatever lets no copy go. */
+    ReplicaIntegrity knownIntegrity(Log log) {
         ArchivePolicy policy = policy();
         if (policy == null) {
             return ReplicaIntegrity.ARCHIVE_UNCHECKED;

@@ -61,6 +61,7 @@ public final class Host {
     private final Throttle urgentScrubPace;
     final long[] denials = new long[Reason.values().length];
     final ArchiveVisits archiveVisits;
+    final ArchiveSharing archiveSharing;
     public final ArchiveWatch archiveWatch;
     public final StageMarks stageMarks;
     public final Worker writeWorker;
@@ -95,6 +96,7 @@ public final class Host {
     public Host(Mesh mesh, Folder data, Folder archived) {
         archiveVisits =
                 new ArchiveVisits(data, archived, mesh.self(), mesh.platform().wallMicros());
+        archiveSharing = new ArchiveSharing(this, archived);
         archiveWatch = new ArchiveWatch(mesh.platform());
         this.mesh = mesh;
         this.data = data;

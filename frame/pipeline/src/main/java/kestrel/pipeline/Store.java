@@ -544,7 +544,11 @@ public final class Store<M extends StateMachine> {
 
     /** Whether what consumers cannot read now may yet be repaired. */
     public boolean isRepairing() {
-        return isArchived() ? !isVerified() : !integrity().hasLog();
+        return !integrity().hasLog()
+                || (isArchived()
+                        && !Objects.requireNonNull(archiver)
+                                .knownIntegrity(Objects.requireNonNull(log))
+                                .isVerified());
     }
 
     public ReplicaIntegrity integrity() {

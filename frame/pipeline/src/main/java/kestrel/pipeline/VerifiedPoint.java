@@ -7,8 +7,9 @@ import kestrel.log.Mark;
 import kestrel.log.Segments;
 
 /**
- * How far this replica has read its archive back, kept through restarts. The first pass after a start, which others wait for, begins
- * near there, so it takes no longer as the venue ages. Only the archive's worker calls this.
+ * How far this replica has read its archive back, kept through restarts. The first pass after a start, which searches wait for, begins
+ * near there, so it takes no longer as the venue ages. No other copy is let go on its word: see {@link ArchiveScrubber#owesFullPass}.
+ * Only the archive's worker calls this.
  */
 record VerifiedPoint(Mark mark, long segmentBytes) {
     /** A start reads these again, since a crash of the storage is likeliest to have cost the latest. */

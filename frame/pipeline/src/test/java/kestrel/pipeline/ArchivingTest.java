@@ -78,15 +78,52 @@ class ArchivingTest {
         }
 
         rig.tune(Rig.TINY.with(Setting.SCRUB_INTERVAL_MS, 15_000));
-        start(false);
-        awaitAll(ReplicaIntegrity.VERIFIED);
+        twins = List.of(rig.twin("a", ofA), rig.twin("b", ofB));
+        rig.await(() -> !twins.getFirst().store().isRepairing());
         assertThat(Arrays.equals(ofA.readAll(old), intact))
                 .as("repaired by the first pass")
                 .isEqualTo(losesFile);
-        rig.await(() -> new Segments(new Folder(ofA, "ledger", 1))
-                        .scan(Cursor.START, Long.MAX_VALUE, new Block(512))
-                        .position()
-                >= twins.getFirst().status().start());
+        rig.await(() -> readableEnd(ofA) >= twins.getFirst().status().start());
+    }
+
+    @Test
+    void afterAStartATwinWithItsOwnArchiveIsVerifiedOnlyOnceItHasReadAllOfIt() {
+        String old = restartWithOldDamage(false);
+
+        rig.await(() -> twins.getFirst().status().whole());
+
+        assertThat(readableEnd(ofA)).as(old).isGreaterThanOrEqualTo(twins.getFirst().status().start());
+    }
+
+    /** No other twin has a copy that could be lost, and reading a shared archive through could take days. */
+    @Test
+    void afterAStartTwinsThatShareAnArchiveNeedNotReadAllOfIt() {
+        String old = restartWithOldDamage(true);
+
+        awaitAll(ReplicaIntegrity.VERIFIED);
+
+        assertThat(readableEnd(ofA)).as(old).isLessThan(twins.getFirst().status().start());
+    }
+
+    /** Returns the damaged file, which a start's first pass does not read. */
+    private String restartWithOldDamage(boolean shared) {
+        start(shared);
+        for (int round = 0; round < 18; round++) {
+            record();
+        }
+        awaitTrimming();
+        stop();
+        String old = ofA.files("ledger").get(40);
+        ofA.flipBit(old, Segments.HEADER_BYTES + 50, 0);
+        rig.tune(Rig.TINY.with(Setting.SCRUB_INTERVAL_MS, 600_000));
+        twins = List.of(rig.twin("a", ofA), rig.twin("b", ofB));
+        return old;
+    }
+
+    private static long readableEnd(SimDisk archive) {
+        return new Segments(new Folder(archive, "ledger", 1))
+                .scan(Cursor.START, Long.MAX_VALUE, new Block(512))
+                .position();
     }
 
     /** The other twin is away, so nothing is repaired. */

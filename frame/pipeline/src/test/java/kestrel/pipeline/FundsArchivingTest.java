@@ -232,6 +232,41 @@ class FundsArchivingTest {
         assertThat(given.end()).isEqualTo(files(ofB).fileEnd(0));
     }
 
+    /** A start's first pass judges the record by the sizes of its files. */
+    @Test
+    void afterAStartAMemberWithItsOwnArchiveIsVerifiedOnlyOnceItHasReadAllOfIt() {
+        start(false);
+        record(200);
+        trim();
+        ofA.flipBit(ofA.files(StampLog.FUNDS).get(1), Segments.HEADER_BYTES + 100, 0);
+        rig.tune(Rig.TINY.with(Setting.SCRUB_INTERVAL_MS, 600_000));
+
+        start(false);
+        awaitAll(ReplicaIntegrity.VERIFIED);
+
+        assertThat(readable(ofA, Cursor.START)).isEqualTo(a().visible());
+    }
+
+    /** The first segment is too short to be noted, so the note of the earlier run is still there when the next one's turn comes. */
+    @Test
+    void afterAStartNothingIsTrimmedOnTheWordOfAnEarlierRun() {
+        rig.tune(Rig.TINY.with(Setting.SCRUB_INTERVAL_MS, 600_000));
+        start(true);
+        record(30);
+        members.forEach(member -> member.pad(new Encoder().raw(new byte[1 << 20], 0, 1 << 20)));
+        record(1);
+        members.forEach(member -> member.pad(new Encoder()));
+        record(60);
+        NAMES.forEach(name -> rig.world.host(name).kill());
+        ofA.flipBit(ofA.files(StampLog.FUNDS).get(1), 1 << 19, 0);
+
+        start(true);
+        trim();
+
+        assertThat(log().start()).isGreaterThan(1 << 20);
+        assertThat(readable(ofA, Cursor.START)).isEqualTo(a().visible());
+    }
+
     @Test
     void damageInTheRecordIsFoundByAnAuditAndRepairedFromTheOther() {
         start(false);

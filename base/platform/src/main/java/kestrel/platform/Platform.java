@@ -47,6 +47,11 @@ public interface Platform {
     /** The most that the heap may hold. It never changes, and any thread may ask. */
     long heapBytes();
 
+    /** What the heap holds now, with its garbage. */
+    default long usedHeapBytes() {
+        return 0;
+    }
+
     /** Says that about this much is going to be allocated at once. It may block, and any thread may call it. */
     default void expectMemory(long bytes) {}
 

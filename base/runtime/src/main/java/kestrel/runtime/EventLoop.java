@@ -248,6 +248,11 @@ public final class EventLoop implements Platform, AutoCloseable {
     }
 
     @Override
+    public long usedHeapBytes() {
+        return Runtime.getRuntime().totalMemory() - Runtime.getRuntime().freeMemory();
+    }
+
+    @Override
     public void collectGarbage() {
         Collector.collectAll();
     }

@@ -24,6 +24,7 @@ public final class Host {
     private @Nullable Consumer<RuntimeException> crashHandler;
     private boolean powered = true;
     private int collections;
+    private long garbageBytes;
     private double starvedShare;
     private long workNanos = USUAL_WORK_TIME.toNanos();
     private long heapBytes = 25L << 30;
@@ -158,8 +159,18 @@ public final class Host {
         return collections;
     }
 
+    /** Has its heap hold this much more, until the next collection. */
+    public void addGarbage(long bytes) {
+        garbageBytes += bytes;
+    }
+
+    public long garbageBytes() {
+        return garbageBytes;
+    }
+
     void onCollection() {
         collections++;
+        garbageBytes = 0;
     }
 
     long workNanos() {

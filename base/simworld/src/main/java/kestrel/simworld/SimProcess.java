@@ -129,6 +129,11 @@ final class SimProcess implements Platform, Network {
     }
 
     @Override
+    public long usedHeapBytes() {
+        return host.garbageBytes();
+    }
+
+    @Override
     public void collectGarbage() {
         host.onCollection();
     }

@@ -17,6 +17,7 @@ import kestrel.log.Block;
 import kestrel.log.Folder;
 import kestrel.log.SnapshotWriter;
 import kestrel.pipeline.health.DiskUse;
+import kestrel.pipeline.health.MemoryUse;
 import kestrel.pipeline.health.StageMarks;
 import kestrel.pipeline.mesh.Link;
 import kestrel.pipeline.mesh.Mesh;
@@ -74,6 +75,7 @@ public final class Host {
     private long lastTickAt;
     private long watchArchiveAt;
     private boolean lookingForMount;
+    private boolean isCollecting;
     private int loads;
     private long diskBytes;
     private long nextSnapshotBytes;
@@ -323,6 +325,22 @@ public final class Host {
             loaders.add(platform().newWorker("loader-" + loaders.size()));
         }
         return loaders.get(loads++ % loaders.size());
+    }
+
+    /**
+     * Keeps garbage from growing without bound. Call it several times a second, while no state is being loaded.
+     *
+     * @param isAwaited whether clients would feel a pause, which is then put off until the process nears its share of the host
+     */
+    public void reclaimHeap(long stateBytes, boolean isAwaited) {
+        long toleratedBytes = isAwaited ? MemoryUse.heapBytes(platform(), tuning()) / 4 * 3 : 0;
+        if (!isCollecting && garbage.isDue(platform().usedHeapBytes(), stateBytes, toleratedBytes)) {
+            isCollecting = true;
+            loader().submit(platform()::collectGarbage, () -> {
+                isCollecting = false;
+                garbage.onCollected();
+            });
+        }
     }
 
     /** Call it once, at the process's start. */

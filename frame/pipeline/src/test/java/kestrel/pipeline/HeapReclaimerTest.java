@@ -25,6 +25,27 @@ class HeapReclaimerTest {
     }
 
     @Test
+    void garbageIsCollectedWheneverItHasGrownAndAGrowingStateIsNone() {
+        HeapReclaimer garbage = new HeapReclaimer(() -> {});
+        assertThat(garbage.isDue(LARGE_BYTES, 0, 0)).isFalse();
+        assertThat(garbage.isDue(3 * LARGE_BYTES, 2 * LARGE_BYTES, 0)).isFalse();
+        assertThat(garbage.isDue(4 * LARGE_BYTES, 2 * LARGE_BYTES, 0)).isTrue();
+
+        garbage.onCollected();
+        assertThat(garbage.isDue(4 * LARGE_BYTES, 2 * LARGE_BYTES, 0))
+                .as("what the collection has left is in use")
+                .isFalse();
+    }
+
+    @Test
+    void whereClientsWaitGarbageIsLeftUntilTheHeapNearsItsShare() {
+        HeapReclaimer garbage = new HeapReclaimer(() -> {});
+        assertThat(garbage.isDue(LARGE_BYTES, 0, 5 * LARGE_BYTES)).isFalse();
+        assertThat(garbage.isDue(4 * LARGE_BYTES, 0, 5 * LARGE_BYTES)).isFalse();
+        assertThat(garbage.isDue(6 * LARGE_BYTES, 0, 5 * LARGE_BYTES)).isTrue();
+    }
+
+    @Test
     void aStoreAsksForOneBeforeItLoadsAStateAgain() {
         Rig rig = new Rig(1);
         var machine = rig.world.host("a");

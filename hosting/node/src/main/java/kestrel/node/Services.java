@@ -213,6 +213,9 @@ final class Services implements Agent {
             healthAt = host.nextTick(nowNanos);
             reportHealth();
             host.watchArchive(nowNanos);
+            if (twins != null) {
+                twins.reclaimHeap();
+            }
         }
         return Math.min(Math.min(deadline, healthAt), host.snapshot(nowNanos));
     }

@@ -117,6 +117,11 @@ public final class FaultyMachine implements Platform {
     }
 
     @Override
+    public long usedHeapBytes() {
+        return real.usedHeapBytes();
+    }
+
+    @Override
     public void collectGarbage() {
         real.collectGarbage();
     }

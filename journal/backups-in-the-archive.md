@@ -36,6 +36,7 @@ Until it has copied the ledger, a venue takes no backup, since that would rest o
 
 A mark says how far this copy has read its archive back. The first pass takes only a listing before that, and routine passes still read everything.
 The cost: damage that an old segment suffered while the process was down is found by the routine pass, as it is while the process runs, and no longer before the twin counts as whole.
+That was too high a price where each host has its own archive, and [no longer holds there](bugs/start-trusted-an-earlier-run.md).
 
 ## Rebuilding a shard
 

@@ -370,6 +370,10 @@ final class PairRequests {
                 if (order == Table.NONE || inFlight.oldest(request.account, request.target) != null) {
                     return;
                 }
+                if (rules.book.sentTick(order) > request.sentTick) {
+                    // The answer may have been held up, and be about an earlier order with that id.
+                    return;
+                }
                 Oco oco = rules.stops.findOco(request.account, request.target);
                 if (oco != null && oco.stopLimitPrice != 0 && request.stopLimitPrice == 0) {
                     // It needs what any replace in flight has asked for.

@@ -227,6 +227,31 @@ class PromisesTest {
     }
 
     @Test
+    void aReplacesLateRejectionIsNotHeldAgainstALaterOrderWithItsTargetsId() {
+        String history = """
+                funded 1 0 1000
+                funded 1 1 1000
+                limit 1 1 0 BUY GTC 100 1
+                accepted 1 1 0 0 1000
+                resting 1 1 0 1 BUY 100 1
+                %s
+                cancel 1 3 0 1
+                accepted 1 3 0 0 0
+                done 1 1 0 2 CANCELLED
+                done 1 3 0 2 APPLIED
+                limit 1 1 0 SELL GTC 120 1
+                accepted 1 1 0 0 100
+                resting 1 1 0 3 SELL 120 1
+                %s
+                rejected 1 2 0 INSUFFICIENT_FUNDS
+                """;
+        String replace = "replace 1 2 0 1 110 2";
+
+        assertThat(Script.check(history.formatted(replace, "")).examples()).isEmpty();
+        assertThat(Script.check(history.formatted("", replace)).counts()).containsOnlyKeys(Promise.JUSTIFIED_REJECTION);
+    }
+
+    @Test
     void allViolationsAreCountedAndAFewKept() {
         Verdict verdict = Script.check("accepted 1 1 0 0 0\n".repeat(100));
 

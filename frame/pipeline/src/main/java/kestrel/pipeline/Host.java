@@ -23,6 +23,7 @@ import kestrel.pipeline.mesh.Link;
 import kestrel.pipeline.mesh.Mesh;
 import kestrel.pipeline.mesh.MessageType;
 import kestrel.pipeline.spec.Role;
+import kestrel.pipeline.spec.ServiceNames;
 import kestrel.pipeline.spec.Setting;
 import kestrel.pipeline.spec.Tuning;
 import kestrel.pipeline.stream.Source;
@@ -328,11 +329,16 @@ public final class Host {
     }
 
     /**
-     * Keeps garbage from growing without bound. Call it several times a second, while no state is being loaded.
-     *
-     * @param isAwaited whether clients would feel a pause, which is then put off until the process nears its share of the host
+     * Keeps garbage from growing without bound. Call it several times a second, while no state is being loaded. Clients would feel a
+     * pause of any service but settlement, so there it is put off until the process nears its share of the host.
      */
-    public void reclaimHeap(long stateBytes, boolean isAwaited) {
+    public void reclaimHeap() {
+        long stateBytes = 0;
+        boolean isAwaited = false;
+        for (Source source : sources.values()) {
+            stateBytes += source.store().stateBytes();
+            isAwaited |= !source.store().service().equals(ServiceNames.SETTLEMENT);
+        }
         long toleratedBytes = isAwaited ? MemoryUse.heapBytes(platform(), tuning()) / 4 * 3 : 0;
         if (!isCollecting && garbage.isDue(platform().usedHeapBytes(), stateBytes, toleratedBytes)) {
             isCollecting = true;

@@ -348,6 +348,10 @@ public final class Store<M extends StateMachine> {
         return kept.isEmpty() ? null : kept.getLast();
     }
 
+    long stateBytes() {
+        return log == null ? 0 : owner.progress().stateBytes();
+    }
+
     long newestSnapshotBytes() {
         Snapshots.Kept newest = newestSnapshot();
         return newest == null ? 0 : newest.bytes();

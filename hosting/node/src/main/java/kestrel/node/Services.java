@@ -213,8 +213,8 @@ final class Services implements Agent {
             healthAt = host.nextTick(nowNanos);
             reportHealth();
             host.watchArchive(nowNanos);
-            if (twins != null) {
-                twins.reclaimHeap();
+            if (isLive()) {
+                host.reclaimHeap();
             }
         }
         return Math.min(Math.min(deadline, healthAt), host.snapshot(nowNanos));

@@ -118,17 +118,6 @@ final class Twins implements Agent {
         return sizes;
     }
 
-    /** No client waits for settlement. */
-    void reclaimHeap() {
-        long stateBytes = 0;
-        for (DerivedService service : services) {
-            stateBytes += service.stateBytes();
-        }
-        if (isLive()) {
-            host.reclaimHeap(stateBytes, services.length > (byIndex.containsKey(settlementIndex) ? 1 : 0));
-        }
-    }
-
     boolean lacksOnlyArchive() {
         DerivedService settlement = byIndex.get(settlementIndex);
         return settlement != null

@@ -10,8 +10,10 @@ import kestrel.protocol.Allowance;
 import kestrel.simworld.Host;
 import kestrel.simworld.World;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
-/** Twins whose backups and searches each leave 8 MiB of garbage, in a heap that is far larger than their share of the host. */
+/** Processes whose backups and searches each leave 8 MiB of garbage, in a heap that is far larger than their share of the host. */
 class GarbageTest {
     private static final long MIB = 1 << 20;
     private static final long SHARE_BYTES = 512 * MIB;
@@ -27,9 +29,10 @@ class GarbageTest {
         assertThat(mostGarbage(twin)).isLessThan(64 * MIB);
     }
 
-    @Test
-    void aShardStaysWithinItsShareAndIsSeldomStopped() {
-        Host twin = cluster.holders(ServiceNames.shard(0)).getFirst().host;
+    @ParameterizedTest
+    @ValueSource(strings = {"shard-0", "funds-0"})
+    void aServiceThatClientsWaitForStaysWithinItsShareAndIsSeldomStopped(String service) {
+        Host twin = cluster.holders(service).getFirst().host;
 
         assertThat(mostGarbage(twin)).isLessThan(SHARE_BYTES);
         assertThat(twin.collections()).isEqualTo(2);

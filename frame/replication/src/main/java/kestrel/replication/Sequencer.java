@@ -14,6 +14,7 @@ import kestrel.platform.OffloadThread.Task;
 import kestrel.protocol.Decoder;
 import kestrel.protocol.Encoder;
 import kestrel.protocol.Reason;
+import kestrel.protocol.Stamp;
 import kestrel.protocol.Venue;
 import kestrel.replication.consensus.Group;
 import kestrel.replication.consensus.Leader;
@@ -104,7 +105,7 @@ final class Sequencer implements LogAuthor, QuotaScheduler.Rounds {
         inbox = new Inbox(group.host.tuning().get(Setting.CANCEL_BACKLOG_BYTES));
         feedback = new Feedback(group, wiring, feedbackPlan, state);
         seals = new SealPolicy(group, mandate, feedback);
-        quotas = new QuotaScheduler(group, log, inbox, this);
+        quotas = new QuotaScheduler(health, inbox, this);
         runner = new RoundRunner(
                 group.partition,
                 state,
@@ -114,6 +115,11 @@ final class Sequencer implements LogAuthor, QuotaScheduler.Rounds {
                 group.host::countDenial,
                 group.host.tuning().get(Setting.DISK_BUDGET_BYTES),
                 describe(new Round()));
+        if (runner.hasNamedTimers()
+                && clock.micros() - Stamp.micros(log.lastStamp()) > 1000 * OverdueBatches.AWAY_MILLIS / 2) {
+            order.awaitNewsOfTimers(
+                    seals.stampFloor() + 1, group.host.platform().nanos());
+        }
     }
 
     @Override
@@ -136,6 +142,11 @@ final class Sequencer implements LogAuthor, QuotaScheduler.Rounds {
         if (early != null) {
             filling.early(origin, early);
         }
+        if (quotas.isOn()) {
+            // To decide them would log more than there is room for.
+            inbox.cutOffIfOverflowing(replies::closeConnection);
+            return;
+        }
         // While this runs nothing is read, which holds the gateways back.
         while (inbox.bytes() > Inbox.MAX_BYTES) {
             finishAllRounds();
@@ -148,6 +159,7 @@ final class Sequencer implements LogAuthor, QuotaScheduler.Rounds {
         Integer origin = replies.forget(link);
         if (origin != null) {
             filling.originClosed(origin);
+            inbox.onOriginClosed(origin);
         }
     }
 
@@ -232,8 +244,9 @@ final class Sequencer implements LogAuthor, QuotaScheduler.Rounds {
         if (awaitsCommits()) {
             return running.isEmpty() ? sealAt() : Agent.IDLE;
         }
-        long requestsDue =
-                quotas.isOn() ? Math.min(holdsDue, quotas.dueAtNanos()) : inbox.isEmpty() ? Agent.IDLE : nowNanos;
+        long requestsDue = quotas.isOn()
+                ? Math.min(holdsDue, quotas.dueAtNanos())
+                : inbox.isEmpty() ? Agent.IDLE : Math.max(nowNanos, order.requestsDueAtNanos());
         long due = Math.min(requestsDue, Math.min(running.isEmpty() ? workAt : Agent.IDLE, sealAt()));
         return Math.max(due, nextRoundAt());
     }
@@ -263,7 +276,7 @@ final class Sequencer implements LogAuthor, QuotaScheduler.Rounds {
         if (isMachineFed() || awaitsCommits() || nowNanos < nextRoundAt()) {
             return;
         }
-        if (!quotas.isOn()) {
+        if (!quotas.isOn() && nowNanos >= order.requestsDueAtNanos()) {
             takeRequests();
         }
         boolean atLeisure = inbox.isEmpty() && running.isEmpty();
@@ -371,7 +384,7 @@ final class Sequencer implements LogAuthor, QuotaScheduler.Rounds {
         round.doubtMicros = clock.doubtMicros();
         round.stampFloor = seals.stampFloor();
         round.committedStamp = log.commitStamp();
-        round.receipt = order.receipt();
+        order.describe(round);
         round.hurried = Backlog.isHurried(inbox.cost(), ++rounds);
         round.heaps = health.heaps();
         round.takenVersions = leaders.takenVersions();

@@ -157,7 +157,7 @@ public final class FundsState {
         freezes = new Freezes(memory);
         reopening = new Reopening(memory);
         phases = new PairPhases(memory.addedIn(Rulebook.V0_6));
-        payouts = new PayoutState(memory);
+        payouts = new PayoutState(memory, rules);
         restrictions = new Restrictions(retiredKeys, clearings, phases, payouts);
         tracked = new TrackedOrders(memory, orders, rules);
         partFills = new PartFills(memory);
@@ -354,6 +354,9 @@ public final class FundsState {
             }
             if (rules.noteRestores()) {
                 reopening.follow(venue, next);
+            }
+            if (rules.markBookings()) {
+                reopening.followWitness(venue, next);
             }
         }
         payouts.follow(venue, next);

@@ -92,7 +92,9 @@ class ArchivingTest {
 
         rig.await(() -> twins.getFirst().status().whole());
 
-        assertThat(readableEnd(ofA)).as(old).isGreaterThanOrEqualTo(twins.getFirst().status().start());
+        assertThat(readableEnd(ofA))
+                .as(old)
+                .isGreaterThanOrEqualTo(twins.getFirst().status().start());
     }
 
     /** No other twin has a copy that could be lost, and reading a shared archive through could take days. */
@@ -102,7 +104,9 @@ class ArchivingTest {
 
         awaitAll(ReplicaIntegrity.VERIFIED);
 
-        assertThat(readableEnd(ofA)).as(old).isLessThan(twins.getFirst().status().start());
+        assertThat(readableEnd(ofA))
+                .as(old)
+                .isLessThan(twins.getFirst().status().start());
     }
 
     /** Returns the damaged file, which a start's first pass does not read. */

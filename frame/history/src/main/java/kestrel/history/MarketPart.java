@@ -20,7 +20,7 @@ interface MarketPart {
     @Nullable
     PairSummary summary(int pair);
 
-    /** For a listing that traded in it. Null if the part does not keep that series, and otherwise valid until the next call. */
+    /** For a listing that traded in it. Null if the part does not keep that series, and otherwise valid until the thread's next call for any part. */
     @Nullable
     Decoder rows(int pair, Series series);
 
@@ -29,6 +29,9 @@ interface MarketPart {
 
     /** The smaller parts that it sums up. A part with none keeps all its trades. */
     List<Span> children();
+
+    /** Whether it has no children, which takes no read to tell. */
+    boolean isLeaf();
 
     /** For a listing that traded in it. Null if the part does not keep that series. */
     default @Nullable List<Candle> candles(int pair, Series series) {

@@ -17,11 +17,13 @@ import kestrel.log.Block;
 import kestrel.log.Folder;
 import kestrel.log.SnapshotWriter;
 import kestrel.pipeline.health.DiskUse;
+import kestrel.pipeline.health.MemoryUse;
 import kestrel.pipeline.health.StageMarks;
 import kestrel.pipeline.mesh.Link;
 import kestrel.pipeline.mesh.Mesh;
 import kestrel.pipeline.mesh.MessageType;
 import kestrel.pipeline.spec.Role;
+import kestrel.pipeline.spec.ServiceNames;
 import kestrel.pipeline.spec.Setting;
 import kestrel.pipeline.spec.Tuning;
 import kestrel.pipeline.stream.Source;
@@ -61,6 +63,7 @@ public final class Host {
     private final Throttle urgentScrubPace;
     final long[] denials = new long[Reason.values().length];
     final ArchiveVisits archiveVisits;
+    final ArchiveSharing archiveSharing;
     public final ArchiveWatch archiveWatch;
     public final StageMarks stageMarks;
     public final Worker writeWorker;
@@ -73,6 +76,7 @@ public final class Host {
     private long lastTickAt;
     private long watchArchiveAt;
     private boolean lookingForMount;
+    private boolean isCollecting;
     private int loads;
     private long diskBytes;
     private long nextSnapshotBytes;
@@ -95,6 +99,7 @@ public final class Host {
     public Host(Mesh mesh, Folder data, Folder archived) {
         archiveVisits =
                 new ArchiveVisits(data, archived, mesh.self(), mesh.platform().wallMicros());
+        archiveSharing = new ArchiveSharing(this, archived);
         archiveWatch = new ArchiveWatch(mesh.platform());
         this.mesh = mesh;
         this.data = data;
@@ -324,6 +329,27 @@ public final class Host {
             loaders.add(platform().newWorker("loader-" + loaders.size()));
         }
         return loaders.get(loads++ % loaders.size());
+    }
+
+    /**
+     * Keeps garbage from growing without bound. Call it several times a second, while no state is being loaded. Clients would feel a
+     * pause of any service but settlement, so there it is put off until the process nears its share of the host.
+     */
+    public void reclaimHeap() {
+        long stateBytes = 0;
+        boolean isAwaited = false;
+        for (Source source : sources.values()) {
+            stateBytes += source.store().stateBytes();
+            isAwaited |= !source.store().service().equals(ServiceNames.SETTLEMENT);
+        }
+        long toleratedBytes = isAwaited ? MemoryUse.heapBytes(platform(), tuning()) / 4 * 3 : 0;
+        if (!isCollecting && garbage.isDue(platform().usedHeapBytes(), stateBytes, toleratedBytes)) {
+            isCollecting = true;
+            loader().submit(platform()::collectGarbage, () -> {
+                isCollecting = false;
+                garbage.onCollected();
+            });
+        }
     }
 
     /** Call it once, at the process's start. */

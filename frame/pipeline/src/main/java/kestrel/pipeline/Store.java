@@ -348,6 +348,10 @@ public final class Store<M extends StateMachine> {
         return kept.isEmpty() ? null : kept.getLast();
     }
 
+    long stateBytes() {
+        return log == null ? 0 : owner.progress().stateBytes();
+    }
+
     long newestSnapshotBytes() {
         Snapshots.Kept newest = newestSnapshot();
         return newest == null ? 0 : newest.bytes();
@@ -544,7 +548,11 @@ public final class Store<M extends StateMachine> {
 
     /** Whether what consumers cannot read now may yet be repaired. */
     public boolean isRepairing() {
-        return isArchived() ? !isVerified() : !integrity().hasLog();
+        return !integrity().hasLog()
+                || (isArchived()
+                        && !Objects.requireNonNull(archiver)
+                                .knownIntegrity(Objects.requireNonNull(log))
+                                .isVerified());
     }
 
     public ReplicaIntegrity integrity() {

@@ -113,8 +113,7 @@ public final class Client extends ClientCalls implements Agent {
         calls = new Calls(platform, gateway, options, partition -> !ready || partitions.mayCall(partition), this::wake);
         syncs = new Syncs(gateway);
         valve = new ReportValve(gateway);
-        reporter = new Reporter(
-                listener, accounts, options, this::fateOfFirst, this::whileMidFrame, this::onPhase);
+        reporter = new Reporter(listener, accounts, options, this::fateOfFirst, this::whileMidFrame, this::onPhase);
         sweep = new GapSweep(attachments, this::sync, this::whileMidFrame, reporter);
 
         if (options.checkpoint == null) {

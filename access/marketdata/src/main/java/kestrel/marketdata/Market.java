@@ -78,7 +78,8 @@ final class Market {
     void tell(Notice.PairChanged notice) {
         // A feed is told of a relisting as it moves to the new listing, and only then.
         boolean isListing = notice.change() == Notice.Change.LISTED || notice.change() == Notice.Change.RELISTED;
-        if (notice.pair().state() == PairState.RELISTED || (isListing && notice.pair().hasPredecessor())) {
+        if (notice.pair().state() == PairState.RELISTED
+                || (isListing && notice.pair().hasPredecessor())) {
             return;
         }
         PairState shown = auction.phase().shown(notice.pair().state());

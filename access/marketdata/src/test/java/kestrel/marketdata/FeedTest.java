@@ -64,7 +64,9 @@ class FeedTest {
         market.change(Side.SELL, 100, 0, -10, 0);
         market.publish(1);
 
-        assertThat(feed.poll()).isInstanceOfSatisfying(Update.class, update -> assertThat(update.asks()).isEmpty());
+        assertThat(feed.poll())
+                .isInstanceOfSatisfying(
+                        Update.class, update -> assertThat(update.asks()).isEmpty());
     }
 
     @Test

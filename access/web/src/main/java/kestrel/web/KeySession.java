@@ -56,7 +56,7 @@ final class KeySession implements ReportListener {
                         .clientOptions(login)
                         .accounts(Accounts.none())
                         .shared()
-.namesPairs()
+                        .namesPairs()
                         .refusesReadsBeyondRate()
                         .callTimeout(CALL_TIMEOUT),
                 this);

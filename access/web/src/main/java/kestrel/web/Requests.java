@@ -37,7 +37,7 @@ final class Requests {
         switch (operation) {
             case NEW -> order(fields, account, id, pair, into);
             case CANCEL -> into.cancel(account, id, pair, fields.count(Field.TARGET_CLIENT_ORDER_ID));
-            case REPLACE -> 
+            case REPLACE ->
                 into.replace(account, id, pair, fields.count(Field.TARGET_CLIENT_ORDER_ID), 0, 0).tif =
                         fields.choice(Field.TIF, TIFS, TimeInForce.GTC);
             case QUOTE -> ladder(fields, markets, pair).toQuote(account, id, into);

@@ -100,8 +100,11 @@ final class TradingStream implements WebSocket.Stream, ReportListener, StreamCal
     static void open(Exchange exchange) {
         Fields fields = exchange.query();
         fields.check(0, PARAMETERS);
-        ClientOptions options =
-                exchange.loop().apis().clientOptions(exchange.login()).refusesReadsBeyondRate().namesPairs();
+        ClientOptions options = exchange.loop()
+                .apis()
+                .clientOptions(exchange.login())
+                .refusesReadsBeyondRate()
+                .namesPairs();
         Key key = exchange.login().key();
         Accounts all = Accounts.range(key.firstAccount(), key.lastAccount());
         Accounts followed = fields.has(Field.ACCOUNTS) ? accounts(fields.text(Field.ACCOUNTS), key) : all;

@@ -147,9 +147,7 @@ public final class TermsCheck {
         if (request.validUntil() < 0 || request.expiresAt() < 0 || (request.expiresAt() != 0 && !mayHaveExpiry)) {
             return Reason.BAD_TIME;
         }
-        return request.isOfLadder() && request.selfTrade() != SelfTrade.CANCEL_TAKER
-                ? Reason.BAD_TIF
-                : null;
+        return request.isOfLadder() && request.selfTrade() != SelfTrade.CANCEL_TAKER ? Reason.BAD_TIF : null;
     }
 
     /** Unlike the other verdicts, these can change with an upgrade. */

@@ -26,7 +26,8 @@ import picocli.CommandLine.Option;
 
 @Command(name = "orders", description = "Prints the open orders, or an account's closed ones, as CSV.")
 public final class OrdersCommand implements Runnable {
-    private static final String CLOSED_HEADER = OpenOrderRows.HEADER + ",filled,reason,time_us,label," + Columns.CONDITIONS;
+    private static final String CLOSED_HEADER =
+            OpenOrderRows.HEADER + ",filled,reason,time_us,label," + Columns.CONDITIONS;
 
     @Option(names = "--closed", description = "Those that have ended, the last first. Needs --account.")
     boolean closed;

@@ -96,7 +96,10 @@ class RelistTest extends Story {
         int next = venue.listing.pairs().size();
         Request offGrid = Quotes.fail(new Request().quote(ANN, 3, BTC_USD, Ladder.EMPTY), Reason.OFF_TICK);
 
-        assertThat(answers(buy(1, BTC_USD, 10, 0).withOnce(), buy(2, BTC_USD, 10, 2).withOnce(), offGrid.withOnce()))
+        assertThat(answers(
+                        buy(1, BTC_USD, 10, 0).withOnce(),
+                        buy(2, BTC_USD, 10, 2).withOnce(),
+                        offGrid.withOnce()))
                 .containsOnly("pair_relisted");
         assertThat(answers(buy(1, next, 5, 1).withOnce(), buy(2, next, 5, 1).withOnce()))
                 .containsOnly("locked 10");

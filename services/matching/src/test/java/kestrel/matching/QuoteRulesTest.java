@@ -34,7 +34,10 @@ class QuoteRulesTest {
         shard.quote(1, Ladder.builder().bid(10, 1), 10, 0);
 
         assertThat(shard.take(slice -> slice.tripForOwner(1, 1, 1))).isEmpty();
-        assertThat(shard.take(slice -> slice.tripForOwner(1, 1, 2))).singleElement().asString().startsWith("value_trip");
+        assertThat(shard.take(slice -> slice.tripForOwner(1, 1, 2)))
+                .singleElement()
+                .asString()
+                .startsWith("value_trip");
     }
 
     @Test

@@ -128,7 +128,8 @@ class AbsentPartitionTest extends FixScene {
                             }
                         }));
         run(200);
-        fromDesk(new Request().limit(BOB, 44, 1, Side.BUY, TimeInForce.GTC, 9, 1).withExpiry(expiresAt));
+        fromDesk(
+                new Request().limit(BOB, 44, 1, Side.BUY, TimeInForce.GTC, 9, 1).withExpiry(expiresAt));
         stopPartition();
         run(2100);
 
@@ -139,7 +140,8 @@ class AbsentPartitionTest extends FixScene {
     void itsMakersLimitByValueHoldsAcrossShards() {
         fromDesk(new Request().protectByValue(BOB, 50, 0, 50, 60_000));
         for (int pair = 0; pair < 2; pair++) {
-            fromDesk(new Request().quote(BOB, 51, pair, Ladder.builder().ask(20, 4).build()));
+            fromDesk(new Request()
+                    .quote(BOB, 51, pair, Ladder.builder().ask(20, 4).build()));
         }
         ScriptedFirm taker = firm("TAKER").logOn(0, "|9002=4");
         stopPartition();

@@ -74,14 +74,22 @@ class FixStopsTest extends FixScene {
     void aReplaceMayRepeatItsStopsTermsButNotChangeThem() {
         firm.send(buyStop("a", 12) + "|59=4").expectOnly("150=0");
         String moved = "|99=13|59=";
-        firm.send(replace("b", "a", 1, "6").replace("|40=2", "|40=4") + moved + 4).expectOnly("150=5|99=13");
-        assertThat(firm.send(replace("c", "b", 1, "6").replace("|40=2", "|40=4") + moved + 3).expect("35=9").get(58))
+        firm.send(replace("b", "a", 1, "6").replace("|40=2", "|40=4") + moved + 4)
+                .expectOnly("150=5|99=13");
+        assertThat(firm.send(replace("c", "b", 1, "6").replace("|40=2", "|40=4") + moved + 3)
+                        .expect("35=9")
+                        .get(58))
                 .startsWith("wrong_type");
 
         String trailing = "|40=3|18=a|59=3|152=";
-        firm.send(buy("d", 1, 1, 5).replace("|40=2", "").replace("|44=5", "") + trailing + "50|211=2").expectOnly("150=0");
-        firm.send(replace("e", "d", 1, "5").replace("|40=2", "").replace("|44=5", "") + trailing + "50|211=3").expectOnly("150=5|211=3");
-        assertThat(firm.send(replace("f", "e", 1, "5").replace("|40=2", "").replace("|44=5", "") + trailing + "51|211=3").expect("35=9").get(58))
+        firm.send(buy("d", 1, 1, 5).replace("|40=2", "").replace("|44=5", "") + trailing + "50|211=2")
+                .expectOnly("150=0");
+        firm.send(replace("e", "d", 1, "5").replace("|40=2", "").replace("|44=5", "") + trailing + "50|211=3")
+                .expectOnly("150=5|211=3");
+        assertThat(firm.send(replace("f", "e", 1, "5").replace("|40=2", "").replace("|44=5", "") + trailing
+                                + "51|211=3")
+                        .expect("35=9")
+                        .get(58))
                 .startsWith("wrong_type");
     }
 

@@ -37,12 +37,12 @@ class IdleTickersTest extends FixScene {
         String twin = machines(Role.SETTLEMENT).getFirst().name();
         // The first call only opens the link.
         for (int left = 5; left > 0 && micros.isEmpty(); left--) {
-        cluster.watcher.post(() -> cluster.inspector.call(twin, MessageType.ASK_MARKET, question, answer -> {
-            if (answer != null && answer.code(Historian.Answer.values()) == Historian.Answer.FOUND) {
-                micros.add(Stamp.micros(MarketPage.read(answer).asOfStamp()));
-            }
-        }));
-        run(300);
+            cluster.watcher.post(() -> cluster.inspector.call(twin, MessageType.ASK_MARKET, question, answer -> {
+                if (answer != null && answer.code(Historian.Answer.values()) == Historian.Answer.FOUND) {
+                    micros.add(Stamp.micros(MarketPage.read(answer).asOfStamp()));
+                }
+            }));
+            run(300);
         }
         return micros.getFirst();
     }

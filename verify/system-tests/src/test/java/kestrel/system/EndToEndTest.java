@@ -249,7 +249,9 @@ class EndToEndTest {
         killCluster();
         succeed("up");
 
-        assertThat(succeed("orders")).isEqualTo(succeed("orders", "--stop-prices")).contains("\n1,7,X-USD,sell,,1,10,stop_market,");
+        assertThat(succeed("orders"))
+                .isEqualTo(succeed("orders", "--stop-prices"))
+                .contains("\n1,7,X-USD,sell,,1,10,stop_market,");
         assertThat(send("0,3,new,1,X-USD,sell,market,,,1,\n", "--connections=2"))
                 .filteredOn(row -> row.contains(",fill,"))
                 .hasSize(2 * 1001);

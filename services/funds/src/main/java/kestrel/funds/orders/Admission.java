@@ -363,7 +363,8 @@ public final class Admission {
 
     /** For a rejection that depends on the moment, and that a repeat must therefore be told of. */
     public Verdict reject(Attachment from, Request request, Reason reason) {
-        // The old listing never returns, so every copy for it gets this answer. One that an API reads on the new grid must be free to act.
+        // The old listing never returns, so every copy for it gets this answer. One that an API reads on the new grid
+        // must be free to act.
         boolean isKept = reason != Reason.PAIR_RELISTED;
         return answerDenied(from, request, isKept ? receipts.keepRejection(from.throttle, request, reason) : reason);
     }

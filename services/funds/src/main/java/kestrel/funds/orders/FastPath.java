@@ -128,7 +128,8 @@ public final class FastPath {
     }
 
     private boolean allowsReplace(Request replace, Pair pair, int target) {
-        return ((replace.isPlain() && replace.tif.canRest()) || (!isMisnamed(replace, target) && admission.misfit(replace, target) == null))
+        return ((replace.isPlain() && replace.tif.canRest())
+                        || (!isMisnamed(replace, target) && admission.misfit(replace, target) == null))
                 && admission.fundAmendment(replace, pair, target);
     }
 }

@@ -125,7 +125,8 @@ public final class RepeatCheck {
             return Reason.NOT_READY;
         }
         // The terms may be right on the grid that the pair has now.
-        boolean isOutdated = state.isListed(request.pair) && state.pair(request.pair).state() == PairState.RELISTED;
+        boolean isOutdated =
+                state.isListed(request.pair) && state.pair(request.pair).state() == PairState.RELISTED;
         Reason verdict = isOutdated ? Reason.PAIR_RELISTED : fault;
         if (state.isListed(request.pair) && state.pair(request.pair).hasPredecessor()) {
             Reason repeat = repeat(request);

@@ -394,7 +394,9 @@ final class Calls {
         if (late.lastRefusal != Reason.RESULTS_PENDING) {
             return refused;
         }
-        return refused + ", since " + (late.call instanceof AccountCall.Timer ? "the order log" : "a shard or settlement") + " is down or behind";
+        return refused + ", since "
+                + (late.call instanceof AccountCall.Timer ? "the order log" : "a shard or settlement")
+                + " is down or behind";
     }
 
     /** Calls to a partition that is away time out early, if they keep those to another from being sent. */

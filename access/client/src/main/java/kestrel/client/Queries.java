@@ -1,12 +1,10 @@
 package kestrel.client;
 
-import java.util.stream.Stream;
-import java.util.TreeMap;
-import java.util.SortedMap;
-import kestrel.protocol.operate.Stopgap;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
@@ -17,6 +15,7 @@ import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import kestrel.protocol.Listing;
 import kestrel.protocol.Quotes;
 import kestrel.protocol.Reason;
@@ -38,6 +37,7 @@ import kestrel.protocol.operate.Operation;
 import kestrel.protocol.operate.RelistPair;
 import kestrel.protocol.operate.ReverseTrade;
 import kestrel.protocol.operate.SetFrozen;
+import kestrel.protocol.operate.Stopgap;
 import org.jspecify.annotations.Nullable;
 
 /** Reads that span pages or partitions. */
@@ -222,7 +222,9 @@ final class Queries {
             var _ = stopInOthers(operationId, stop).whenComplete((after, failure) -> {
                 if (after != null) {
                     result.complete(after);
-                } else if (failure != null && failure.getCause() instanceof ClientException cause && (cause.wasDeclined() || cause.reason() == Reason.FORBIDDEN)) {
+                } else if (failure != null
+                        && failure.getCause() instanceof ClientException cause
+                        && (cause.wasDeclined() || cause.reason() == Reason.FORBIDDEN)) {
                     result.completeExceptionally(failure);
                 } else {
                     stopIfHeldUp(operationId, stop, result);

@@ -206,9 +206,7 @@ public final class Gateway implements Agent {
 
     private void followVenue() {
         Venue venue = backend.venue();
-        if (services != null
-                && venue != null
-                && venue.isLaterThan(services.venue())) {
+        if (services != null && venue != null && venue.isLaterThan(services.venue())) {
             services.configure(venue);
             if (live) {
                 venueListener.accept(venue);

@@ -1,10 +1,10 @@
 package kestrel.protocol;
 
-import kestrel.protocol.operate.Stopgaps;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.function.Function;
 import java.util.stream.Collectors;
+import kestrel.protocol.operate.Stopgaps;
 import kestrel.protocol.payout.PayoutWitness;
 import org.jspecify.annotations.Nullable;
 
@@ -62,11 +62,13 @@ public record Venue(
                 Sites.FIRST,
                 false,
                 AccountTerms.EMPTY,
-                PayoutWitness.NONE, Stopgaps.NONE);
+                PayoutWitness.NONE,
+                Stopgaps.NONE);
     }
 
     public Venue nextVersion() {
-        return new Venue(version + 1, listing, keys, placement, frozen, rulebook, sites, owesFence, terms, witness, stopgaps);
+        return new Venue(
+                version + 1, listing, keys, placement, frozen, rulebook, sites, owesFence, terms, witness, stopgaps);
     }
 
     public Venue withListing(Listing next) {
@@ -86,7 +88,8 @@ public record Venue(
     }
 
     public Venue withKeys(List<Key> next) {
-        return new Venue(version, listing, next, placement, frozen, rulebook, sites, owesFence, terms, witness, stopgaps);
+        return new Venue(
+                version, listing, next, placement, frozen, rulebook, sites, owesFence, terms, witness, stopgaps);
     }
 
     public Venue withPlacement(Placement next) {
@@ -102,7 +105,8 @@ public record Venue(
     }
 
     public Venue withSites(Sites next) {
-        return new Venue(version, listing, keys, placement, frozen, rulebook, next, owesFence, terms, witness, stopgaps);
+        return new Venue(
+                version, listing, keys, placement, frozen, rulebook, next, owesFence, terms, witness, stopgaps);
     }
 
     public Venue owingFence(boolean next) {
@@ -114,7 +118,8 @@ public record Venue(
     }
 
     public Venue withTerms(AccountTerms next) {
-        return new Venue(version, listing, keys, placement, frozen, rulebook, sites, owesFence, next, witness, stopgaps);
+        return new Venue(
+                version, listing, keys, placement, frozen, rulebook, sites, owesFence, next, witness, stopgaps);
     }
 
     public Venue withStopgaps(Stopgaps next) {
@@ -192,7 +197,7 @@ public record Venue(
                 extra.number(Extra.OWES_FENCE) != 0,
                 extra.number(Extra.HAS_TERMS) == 0 ? AccountTerms.EMPTY : AccountTerms.read(in),
                 witness.length == 0 ? PayoutWitness.NONE : PayoutWitness.read(Decoder.of(witness)),
- extra.number(Extra.HAS_STOPGAPS) == 0 ? Stopgaps.NONE : Stopgaps.read(in));
+                extra.number(Extra.HAS_STOPGAPS) == 0 ? Stopgaps.NONE : Stopgaps.read(in));
     }
 
     private static Sites readSites(Fields extra) {

@@ -1,11 +1,11 @@
 package kestrel.state;
 
-import kestrel.protocol.operate.Stopgap;
 import java.util.List;
 import java.util.Optional;
 import kestrel.protocol.Encoder;
 import kestrel.protocol.Reason;
 import kestrel.protocol.client.ReportCursor;
+import kestrel.protocol.operate.Stopgap;
 import kestrel.protocol.payout.WitnessRequest;
 import org.jspecify.annotations.Nullable;
 

@@ -1,8 +1,8 @@
 package kestrel.state;
 
-import kestrel.protocol.operate.Stopgap;
 import kestrel.protocol.Decoder;
 import kestrel.protocol.Venue;
+import kestrel.protocol.operate.Stopgap;
 import kestrel.protocol.payout.WitnessRequest;
 
 /**

@@ -29,6 +29,8 @@ final class AbsenceCheck {
 
     static String describe(List<Integer> away) {
         String numbers = away.stream().map(String::valueOf).collect(Collectors.joining(", "));
-        return away.size() == 1 ? "funds partition " + numbers + " is away" : "funds partitions " + numbers + " are away";
+        return away.size() == 1
+                ? "funds partition " + numbers + " is away"
+                : "funds partitions " + numbers + " are away";
     }
 }

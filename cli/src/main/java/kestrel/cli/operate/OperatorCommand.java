@@ -152,10 +152,12 @@ abstract class OperatorCommand implements Runnable {
 
     /** It would take effect whenever that partition returned, long after its operator had stopped watching. */
     private void refuseIfHeldUp(BlockingClient client, Operation operation) {
-        List<Integer> away = operation.onlyStops() ? List.of() : awayFor(client, operation, AbsenceCheck.awayNow(client));
+        List<Integer> away =
+                operation.onlyStops() ? List.of() : awayFor(client, operation, AbsenceCheck.awayNow(client));
         away = AbsenceCheck.stayingAway(client, away);
         if (!away.isEmpty()) {
-            throw new CommandException(AbsenceCheck.describe(away) + ", and this cannot be done without; nothing has changed. See kestrel status");
+            throw new CommandException(AbsenceCheck.describe(away)
+                    + ", and this cannot be done without; nothing has changed. See kestrel status");
         }
     }
 
@@ -175,13 +177,15 @@ abstract class OperatorCommand implements Runnable {
         List<Integer> away = AbsenceCheck.awayNow(client);
         List<Integer> needed = awayFor(client, action.operation(), away);
         if (!needed.isEmpty() && !isAnsweredWithin(AbsenceCheck.PATIENCE, action)) {
-            throw new CommandException(AbsenceCheck.describe(needed)
-                    + ", so the account's resting orders can still trade. If another partition runs, the freeze takes effect"
-                    + " before that one takes a request. Run the same command again then, to be sure: it acts only once");
+            throw new CommandException(
+                    AbsenceCheck.describe(needed)
+                            + ", so the account's resting orders can still trade. If another partition runs, the freeze takes effect"
+                            + " before that one takes a request. Run the same command again then, to be sure: it acts only once");
         }
         Venue after = client.operate(action.id(), action.operation());
         if (!away.isEmpty() && needed.isEmpty()) {
-            System.err.println(AbsenceCheck.describe(away) + ". The rest obey this now, and all will before they take a request");
+            System.err.println(
+                    AbsenceCheck.describe(away) + ". The rest obey this now, and all will before they take a request");
         }
         return after;
     }
@@ -189,12 +193,17 @@ abstract class OperatorCommand implements Runnable {
     private boolean isAnsweredWithin(Duration patience, PendingAction action) {
         ClusterFolder folder = dir.open();
         return Clients.isAnsweredWithin(
-                folder, keyFile.or(folder::operator), patience, brief -> brief.operate(action.id(), action.operation()));
+                folder,
+                keyFile.or(folder::operator),
+                patience,
+                brief -> brief.operate(action.id(), action.operation()));
     }
 
     private Venue decide(BlockingClient client, PendingAction action) {
         try {
-            return action.operation().onlyStops() ? stop(client, action) : client.operate(action.id(), action.operation());
+            return action.operation().onlyStops()
+                    ? stop(client, action)
+                    : client.operate(action.id(), action.operation());
         } catch (ClientException e) {
             if (e.wasDeclined() || e.reason() == Reason.FORBIDDEN) {
                 PendingAction.forget(pendingFile);

@@ -1,9 +1,9 @@
 package kestrel.replication;
 
-import kestrel.protocol.operate.Stopgap;
 import java.util.List;
 import kestrel.protocol.Decoder;
 import kestrel.protocol.Encoder;
+import kestrel.protocol.operate.Stopgap;
 import kestrel.state.FiredTimer;
 import org.jspecify.annotations.Nullable;
 
@@ -33,7 +33,10 @@ record Absence(long millis, @Nullable List<FiredTimer> fired, List<Stopgap> stop
     Absence with(List<Stopgap> unheard) {
         return unheard.isEmpty()
                 ? this
-                : new Absence(millis, fired, unheard.stream().limit(STOPGAPS_PER_RECEIPT).toList());
+                : new Absence(
+                        millis,
+                        fired,
+                        unheard.stream().limit(STOPGAPS_PER_RECEIPT).toList());
     }
 
     boolean mayOmitStopgaps() {

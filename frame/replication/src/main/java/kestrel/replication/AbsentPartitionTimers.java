@@ -1,6 +1,5 @@
 package kestrel.replication;
 
-import kestrel.state.Invariant;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
@@ -10,6 +9,7 @@ import java.util.function.IntPredicate;
 import kestrel.protocol.Decoder;
 import kestrel.protocol.Encoder;
 import kestrel.state.FiredTimer;
+import kestrel.state.Invariant;
 import kestrel.state.Memory;
 import org.jspecify.annotations.Nullable;
 
@@ -172,43 +172,43 @@ final class AbsentPartitionTimers {
 
     /** @param speaksFor the partitions whose timers the record's author knows best */
     void apply(OrderRecord kind, int partition, Decoder in, IntPredicate speaksFor) {
-            nextDue.remove(partition);
-            unanswered.remove(partition);
-            switch (kind) {
-                case CLEAR -> change(guards, partition, null);
-                case GUARD -> {
-                    int timer = in.count();
-                    Guard guard = new Guard(in.varint(), in.varint());
-                    if (speaksFor.test(partition)) {
-                        change(guardsOf(partition), timer, guard.timeoutMillis == 0 ? null : guard);
-                    }
+        nextDue.remove(partition);
+        unanswered.remove(partition);
+        switch (kind) {
+            case CLEAR -> change(guards, partition, null);
+            case GUARD -> {
+                int timer = in.count();
+                Guard guard = new Guard(in.varint(), in.varint());
+                if (speaksFor.test(partition)) {
+                    change(guardsOf(partition), timer, guard.timeoutMillis == 0 ? null : guard);
                 }
-                case AWAY -> change(awayMillis, partition, in.varint());
-                case BACK -> {
-                    if (in.varint() == awayMillis(partition)) {
-                        change(awayMillis, partition, null);
-                        change(silentSinceMicros, partition, null);
-                    }
-                }
-                case SILENT -> change(silentSinceMicros, partition, in.i64());
-                case FIRED -> {
-                    FiredTimer timer = FiredTimer.read(in);
-                    change(guardsOf(partition), timer.timer(), null);
-                    remember(partition, timer);
-                }
-                case HEARD -> {
-                    FiredTimer timer = FiredTimer.read(in);
-                    if (firedOf(partition).remove(timer)) {
-                        memory.onUndo(() -> firedOf(partition).add(timer));
-                    }
-                }
-                case FORK -> {
-                    int forked = in.count();
-                    unanswered.remove(forked);
-                    firedOf(partition).forEach(timer -> remember(forked, timer));
-                }
-                case STOPGAP, STOPGAP_HEARD -> throw Invariant.broken(kind + " is about no timer");
             }
+            case AWAY -> change(awayMillis, partition, in.varint());
+            case BACK -> {
+                if (in.varint() == awayMillis(partition)) {
+                    change(awayMillis, partition, null);
+                    change(silentSinceMicros, partition, null);
+                }
+            }
+            case SILENT -> change(silentSinceMicros, partition, in.i64());
+            case FIRED -> {
+                FiredTimer timer = FiredTimer.read(in);
+                change(guardsOf(partition), timer.timer(), null);
+                remember(partition, timer);
+            }
+            case HEARD -> {
+                FiredTimer timer = FiredTimer.read(in);
+                if (firedOf(partition).remove(timer)) {
+                    memory.onUndo(() -> firedOf(partition).add(timer));
+                }
+            }
+            case FORK -> {
+                int forked = in.count();
+                unanswered.remove(forked);
+                firedOf(partition).forEach(timer -> remember(forked, timer));
+            }
+            case STOPGAP, STOPGAP_HEARD -> throw Invariant.broken(kind + " is about no timer");
+        }
     }
 
     /** As records that {@link #apply} takes. A timer that has been named again since it was fired comes after its firing. */

@@ -1,6 +1,5 @@
 package kestrel.replication;
 
-import org.jspecify.annotations.Nullable;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -12,6 +11,7 @@ import kestrel.pipeline.mesh.Mesh;
 import kestrel.pipeline.mesh.MessageType;
 import kestrel.protocol.Encoder;
 import kestrel.protocol.Venue;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A funds member's side of leader discovery. Gateways and other processes subscribe to it, and are told whether it

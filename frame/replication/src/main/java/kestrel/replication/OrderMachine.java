@@ -1,8 +1,8 @@
 package kestrel.replication;
 
-import java.util.function.IntPredicate;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.IntPredicate;
 import kestrel.log.Folder;
 import kestrel.log.Log;
 import kestrel.protocol.Decoder;
@@ -133,7 +133,8 @@ public final class OrderMachine implements ReplicatedMachine {
         if (body.hasRemaining()) {
             // A partition that has just forked is guarded by the one that it came from.
             applyRecords(
-                    body, stamp,
+                    body,
+                    stamp,
                     partition -> partition == Stamp.partition(stamp)
                             || (partition < lastStamps.size() && lastStamps.get(partition) == 0));
         }

@@ -47,7 +47,11 @@ final class OrderedStopgaps {
      */
     void onProposed(Stopgap proposed, long stamp, boolean isFirstAway) {
         boolean isNew = proposed.number() == Stopgap.UNNUMBERED;
-        if (isNew && (!isFirstAway || kept.stream().anyMatch(each -> each.numbered(Stopgap.UNNUMBERED).equals(proposed)))) {
+        if (isNew
+                && (!isFirstAway
+                        || kept.stream()
+                                .anyMatch(each ->
+                                        each.numbered(Stopgap.UNNUMBERED).equals(proposed)))) {
             return;
         }
         long last = Math.max(lastHeard(), kept.isEmpty() ? 0 : kept.getLast().number());

@@ -1,7 +1,5 @@
 package kestrel.replication;
 
-import kestrel.protocol.Request;
-import kestrel.protocol.operate.Stopgap;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -21,10 +19,12 @@ import kestrel.platform.Agent;
 import kestrel.protocol.Decoder;
 import kestrel.protocol.Encoder;
 import kestrel.protocol.LaneRecord;
+import kestrel.protocol.Request;
 import kestrel.protocol.Rulebook;
 import kestrel.protocol.SliceReader;
 import kestrel.protocol.SliceWriter;
 import kestrel.protocol.Stamp;
+import kestrel.protocol.operate.Stopgap;
 import kestrel.replication.consensus.Group;
 import kestrel.replication.consensus.Leader;
 import kestrel.replication.consensus.ReplicatedLog;
@@ -173,7 +173,9 @@ final class Orderer implements LogAuthor {
         sources.forEach(Upstream::requireOneHistory);
         askers.values().forEach(this::sendReceipt);
         silences.tick(machine.sources(), machine.absences::isGuarded, log.lastStamp(), awakeNanos);
-        if ((awakeNanos < BACKLOG_NANOS && IntStream.range(0, machine.sources()).anyMatch(source -> machine.absences.awayMillis(source) > 0))
+        if ((awakeNanos < BACKLOG_NANOS
+                        && IntStream.range(0, machine.sources())
+                                .anyMatch(source -> machine.absences.awayMillis(source) > 0))
                 || IntStream.range(0, machine.sources()).anyMatch(this::isAbsenceDue)) {
             // This log has no clock, and takes the time from any batch.
             IntStream.range(0, machine.sources()).forEach(source -> silences.probe(source, log.lastStamp()));

@@ -1,6 +1,5 @@
 package kestrel.replication;
 
-import kestrel.protocol.operate.Stopgap;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -13,6 +12,7 @@ import kestrel.protocol.Reason;
 import kestrel.protocol.SliceWriter;
 import kestrel.protocol.Venue;
 import kestrel.protocol.client.ReportCursor;
+import kestrel.protocol.operate.Stopgap;
 import kestrel.protocol.payout.WitnessRequest;
 import kestrel.replication.watch.ClusterMemory;
 import kestrel.state.FiredTimer;

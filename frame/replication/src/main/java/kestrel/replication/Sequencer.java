@@ -116,7 +116,8 @@ final class Sequencer implements LogAuthor, QuotaScheduler.Rounds {
                 group.host.tuning().get(Setting.DISK_BUDGET_BYTES),
                 describe(new Round()));
         boolean wasSilent = clock.micros() - Stamp.micros(log.lastStamp()) > 1000 * OverdueBatches.AWAY_MILLIS / 2;
-        order.catchUp(wasSilent ? seals.stampFloor() + 1 : 0, group.host.platform().nanos());
+        order.catchUp(
+                wasSilent ? seals.stampFloor() + 1 : 0, group.host.platform().nanos());
     }
 
     @Override
@@ -269,7 +270,8 @@ final class Sequencer implements LogAuthor, QuotaScheduler.Rounds {
     private void feedMachine(long nowNanos) {
         if (order.isCatchingUp()) {
             Venue heard = leaders.venue();
-            order.observe(heard == null || heard.version() <= decidedVenue.version(), health.isMatchingStalled(), nowNanos);
+            order.observe(
+                    heard == null || heard.version() <= decidedVenue.version(), health.isMatchingStalled(), nowNanos);
         }
         if (courier.hasReport() || order.hasNews()) {
             workAt = Math.min(workAt, nowNanos);

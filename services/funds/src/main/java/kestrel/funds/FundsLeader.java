@@ -1,7 +1,5 @@
 package kestrel.funds;
 
-import kestrel.protocol.operate.Stopgaps;
-import kestrel.protocol.operate.Stopgap;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.BooleanSupplier;
@@ -49,6 +47,8 @@ import kestrel.protocol.funds.Envelope;
 import kestrel.protocol.funds.Reply;
 import kestrel.protocol.funds.RequestRun;
 import kestrel.protocol.funds.SessionStoreCall;
+import kestrel.protocol.operate.Stopgap;
+import kestrel.protocol.operate.Stopgaps;
 import kestrel.protocol.payout.WitnessRequest;
 import kestrel.state.FiredTimer;
 import kestrel.state.Invariant;

@@ -96,8 +96,9 @@ class StopgapTest extends FixScene {
     void whatPartitionZeroAcceptsBeforeItHearsOfAHaltDoesNotTrade() {
         NetworkFaults faults = new NetworkFaults(world);
         Duration cut = Duration.ofMillis(1990);
-        members(0).forEach(member -> cluster.holders(ServiceNames.ORDER)
-                .forEach(other -> faults.cutBothWays(List.of(member.host), List.of(other.host), cut)));
+        members(0)
+                .forEach(member -> cluster.holders(ServiceNames.ORDER)
+                        .forEach(other -> faults.cutBothWays(List.of(member.host), List.of(other.host), cut)));
         members(0).forEach(member -> faults.cutBothWays(List.of(member.host), List.of(gateway(0).host), cut));
         members(0).forEach(member -> world.network().reset(member.host, 1));
         CompletableFuture<?> halt = begin(client -> client.operate(new SetHalted(true)));
@@ -134,7 +135,10 @@ class StopgapTest extends FixScene {
     @Test
     void manyFreezesOutlastARestartOfEverything() {
         lose(0);
-        List<Long> accounts = LongStream.range(4, ACCOUNTS).filter(each -> each % 3 != 0).boxed().toList();
+        List<Long> accounts = LongStream.range(4, ACCOUNTS)
+                .filter(each -> each % 3 != 0)
+                .boxed()
+                .toList();
         ask(client -> CompletableFuture.allOf(accounts.stream()
                 .map(account -> client.operate(new SetFrozen(account, true)))
                 .toArray(CompletableFuture<?>[]::new)));
@@ -190,7 +194,8 @@ class StopgapTest extends FixScene {
     private CompletableFuture<?> begin(Function<Client, CompletableFuture<?>> call) {
         List<CompletableFuture<?>> begun = new ArrayList<>();
         world.host("operator-" + ++operators).start(platform -> {
-            Client client = new Client(platform, cluster.blueprint.clientOptions(0).accounts(Accounts.none()), _ -> {});
+            Client client =
+                    new Client(platform, cluster.blueprint.clientOptions(0).accounts(Accounts.none()), _ -> {});
             begun.add(call.apply(client));
             return client;
         });

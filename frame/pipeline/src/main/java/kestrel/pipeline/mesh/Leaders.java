@@ -1,6 +1,5 @@
 package kestrel.pipeline.mesh;
 
-import kestrel.protocol.operate.Stopgaps;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -17,6 +16,7 @@ import kestrel.protocol.Placement;
 import kestrel.protocol.Rulebook;
 import kestrel.protocol.Venue;
 import kestrel.protocol.VenueReader;
+import kestrel.protocol.operate.Stopgaps;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -163,7 +163,9 @@ public final class Leaders {
             // The earliest is the likeliest to have been ordered, whichever partition fails.
             venueStamp = Math.min(venueStamp, stamp);
         }
-        if (venue != null && committed.listing().history() == venue.listing().history() && committed.stopgaps().latest() > venue.stopgaps().latest()) {
+        if (venue != null
+                && committed.listing().history() == venue.listing().history()
+                && committed.stopgaps().latest() > venue.stopgaps().latest()) {
             Venue known = venue;
             venue = Stopgaps.carryOver(committed, known);
             if (venue.isLaterThan(known)) {

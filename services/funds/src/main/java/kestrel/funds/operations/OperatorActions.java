@@ -1,7 +1,5 @@
 package kestrel.funds.operations;
 
-import kestrel.protocol.operate.Stopgaps;
-import kestrel.protocol.operate.Stopgap;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -40,6 +38,8 @@ import kestrel.protocol.operate.SetAside;
 import kestrel.protocol.operate.SetFeeClass;
 import kestrel.protocol.operate.SetFrozen;
 import kestrel.protocol.operate.SetWitness;
+import kestrel.protocol.operate.Stopgap;
+import kestrel.protocol.operate.Stopgaps;
 import kestrel.protocol.operate.WithReference;
 import kestrel.protocol.payout.PayoutWitness;
 import kestrel.state.LeaderContext;
@@ -123,8 +123,10 @@ public final class OperatorActions {
             try {
                 version = switch (call.operation()) {
                     case Operation _ when state.partition != 0 -> propose(key, call, venue);
-                    // It may have waited out the absence in a socket, and would undo a later stop. A client that still wants it repeats it.
-                    case Operation late when !late.onlyStops() && sender.venueVersion < stoppedIn -> Decisions.UNDECIDED;
+                    // It may have waited out the absence in a socket, and would undo a later stop. A client that still
+                    // wants it repeats it.
+                    case Operation late
+                    when !late.onlyStops() && sender.venueVersion < stoppedIn -> Decisions.UNDECIDED;
                     case ReverseTrade reversal -> reversals.reverse(key.id(), call.operationId(), reversal);
                     case WithReference both -> carryOutSteps(key, both, venue);
                     case SetFrozen set when freezeOrder.mustWait(asked(sender, call, set)) -> Decisions.UNDECIDED;
@@ -171,7 +173,10 @@ public final class OperatorActions {
             adopt(stopgap, decided != Decisions.UNDECIDED && decided != Reply.Decided.DECLINED, venue);
         }
         if (decided == Decisions.UNDECIDED) {
-            recorder.decide(keyTag, stopgap.operationId(), Objects.requireNonNull(state.venue()).version());
+            recorder.decide(
+                    keyTag,
+                    stopgap.operationId(),
+                    Objects.requireNonNull(state.venue()).version());
         }
         context.requestSeal();
     }
@@ -194,7 +199,8 @@ public final class OperatorActions {
         }
         if (operation instanceof SetFrozen(long account, boolean _)) {
             freezeOrder.onDecided(
-                    new FreezeOrder.Asked(Envelope.keyTagOf(stopgap.keyId()), stopgap.operationId(), account, true), true);
+                    new FreezeOrder.Asked(Envelope.keyTagOf(stopgap.keyId()), stopgap.operationId(), account, true),
+                    true);
         }
     }
 
@@ -256,7 +262,10 @@ public final class OperatorActions {
                     caller,
                     new Reply.Configured(
                             call.callId(),
-                            venue.withKeys(keys).withFrozen(frozen).withTerms(terms).withStopgaps(Stopgaps.NONE)));
+                            venue.withKeys(keys)
+                                    .withFrozen(frozen)
+                                    .withTerms(terms)
+                                    .withStopgaps(Stopgaps.NONE)));
         }
     }
 

@@ -38,9 +38,12 @@ final class StopgapProposals {
         var _ = call.operation().applyTo(venue);
         List<Stopgap> waiting = Stream.concat(venue.stopgaps().pending().stream(), proposed.stream())
                 .toList();
-        long own = waiting.stream().filter(each -> each.keyId().equals(key.id())).count();
+        long own =
+                waiting.stream().filter(each -> each.keyId().equals(key.id())).count();
         Declined.unless(
-                key.isVenues() ? waiting.size() < MAX_PENDING : waiting.size() < MAX_PENDING / 2 && own < MAX_PENDING_OF_A_FIRM,
+                key.isVenues()
+                        ? waiting.size() < MAX_PENDING
+                        : waiting.size() < MAX_PENDING / 2 && own < MAX_PENDING_OF_A_FIRM,
                 "funds partition 0 is away, and " + waiting.size() + " actions wait for it already");
         proposed.add(stopgap);
         context.propose(stopgap);

@@ -38,10 +38,12 @@ class Custody:
             with urlopen(Request(f"{self.url}/v1/ledger?{query}", headers=headers), timeout=30, context=self.tls) as answer:
                 return json.load(answer)
         except HTTPError as error:
-            if error.code == HISTORY_ENDED and cursor:
-                # The new history's feed repeats what was kept or rebooked, under the same ids.
+            refusal = error.read().decode()
+            # A cursor is superseded if it is from a restore that was given up. The epoch still keeps an old venue out.
+            if cursor and (error.code == HISTORY_ENDED or '"superseded"' in refusal):
+                # This history's feed repeats what was kept or rebooked, under the same ids.
                 return self.page(epoch, "")
-            sys.exit(error.read().decode())
+            sys.exit(refusal)
 
     def pay(self, record):
         """Real custody would queue its wire in this transaction, and give the bank the id as the wire's own."""
@@ -58,7 +60,7 @@ class Custody:
                 sys.exit("this venue is a drill, or has no witness, or has been superseded; nothing was paid")
             with self.books:
                 for record in page["records"]:
-                    # A withdrawal from before release 0.7.0 has no id, and was paid by the rules of its time.
+                    # A withdrawal from before release 0.7.0 has no id, and nor has one that is only booked. Both were paid.
                     if record["type"] == "withdrawal" and "id" in record:
                         self.pay(record)
                 self.books.execute("update place set epoch = ?, cursor = ?", (page["epoch"], page["cursor"]))

@@ -1,5 +1,6 @@
 package kestrel.web;
 
+import kestrel.protocol.Venue;
 import kestrel.protocol.History;
 import kestrel.protocol.Listing;
 import kestrel.protocol.Reason;
@@ -35,8 +36,20 @@ final class Epochs {
     static void requireHistory(long named, Listing listing) {
         if (named != listing.history()) {
             throw named > listing.history()
-                    ? HttpError.of(Reason.SUPERSEDED, History.ended(named, listing))
-                    : new HttpError(410, Words.of(Closure.HISTORY_ENDED), History.ended(named, listing));
+                    ? HttpError.ofLaterHistory(named, History.ended(named, listing))
+                    : ended(History.ended(named, listing));
         }
+    }
+
+    /** Unless this venue has taken the payouts back from that history, which ends it after all. */
+    static HttpError review(HttpError error, Venue venue) {
+        return error.laterHistory > venue.witness().laterClaimant() || venue.owesFence()
+                ? error
+                : ended("history " + error.laterHistory + " is over, since an operator has gone back to history "
+                        + venue.listing().history() + "; resend nothing, reconcile, and start afresh");
+    }
+
+    private static HttpError ended(String message) {
+        return new HttpError(410, Words.of(Closure.HISTORY_ENDED), message);
     }
 }

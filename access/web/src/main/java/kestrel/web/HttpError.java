@@ -14,14 +14,18 @@ public final class HttpError extends RuntimeException {
     /** The latest, of a timer whose call has named another. */
     final @Nullable Long generation;
 
+    /** Zero, or the history that the request named, which began after the venue's. */
+    final long laterHistory;
+
     /** {@code code} is a fixed word for programs, and {@code message} a sentence for people. */
     public HttpError(int status, String code, String message) {
-        this(status, code, message, null);
+        this(status, code, message, null, 0);
     }
 
-    private HttpError(int status, String code, String message, @Nullable Long generation) {
+    private HttpError(int status, String code, String message, @Nullable Long generation, long laterHistory) {
         super(message, null, false, false);
         this.generation = generation;
+        this.laterHistory = laterHistory;
         this.status = status;
         this.code = code;
     }
@@ -31,7 +35,11 @@ public final class HttpError extends RuntimeException {
     }
 
     static HttpError ofTimer(String code, String message, long generation) {
-        return new HttpError(409, code, message, generation);
+        return new HttpError(409, code, message, generation, 0);
+    }
+
+    static HttpError ofLaterHistory(long history, String message) {
+        return new HttpError(statusOf(Reason.SUPERSEDED), Words.of(Reason.SUPERSEDED), message, null, history);
     }
 
     public static HttpError badKey() {

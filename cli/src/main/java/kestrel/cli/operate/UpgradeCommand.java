@@ -1,5 +1,6 @@
 package kestrel.cli.operate;
 
+import kestrel.protocol.operate.Operation;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -47,6 +48,7 @@ public final class UpgradeCommand {
             if (client.venue().rulebook() == Rulebook.LATEST) {
                 System.out.println(
                         "nothing to do: the rules and formats of " + Rulebook.LATEST.release() + " are active");
+                finishAnEarlierRun(client);
                 return;
             }
             try (Cluster cluster = new Cluster(dir.open())) {
@@ -61,6 +63,20 @@ public final class UpgradeCommand {
             }
             Optional<String> place = witnessFor(client.venue());
             operate(client, new FinalizeUpgrade(Rulebook.LATEST.version()));
+            finish(client, place);
+        }
+
+        @Override
+        void goOn(BlockingClient client, Operation earlier) {
+            finishAnEarlierRun(client);
+        }
+
+        /** It may have been killed once the rules were active. */
+        private void finishAnEarlierRun(BlockingClient client) {
+            finish(client, witnessFor(client.venue()));
+        }
+
+        private void finish(BlockingClient client, Optional<String> place) {
             // No process need run in the operator's folder, from which hosts' folders and backups are made.
             dir.open().shutOutReleasesBefore(Rulebook.LATEST, System.err::println);
             place.ifPresent(name -> UpgradeWitness.name(client, name));

@@ -1,5 +1,6 @@
 package kestrel.cli.operate;
 
+import kestrel.cluster.DueWitness;
 import java.nio.file.Path;
 import java.util.Optional;
 import kestrel.cli.options.Clients;
@@ -19,7 +20,17 @@ public final class UpgradeWitness {
 
     /** For {@code up}, before it converts anything. Returns the witness to name once the venue runs, if this start is to name one. */
     public static Optional<String> prepare(ClusterFolder folder, @Nullable Path given) {
-        if (!OneStopUpgrade.needsWitness(folder)) {
+        Optional<String> place = choose(folder, given);
+        place.ifPresent(name -> DueWitness.note(folder, name));
+        return place;
+    }
+
+    private static Optional<String> choose(ClusterFolder folder, @Nullable Path given) {
+        Optional<String> due = DueWitness.of(folder);
+        if (due.isPresent() && given == null) {
+            return due;
+        }
+        if (due.isEmpty() && !OneStopUpgrade.needsWitness(folder)) {
             if (given != null) {
                 throw new CommandException("--witness is only for the start that upgrades a real venue of several"
                         + " partitions; leave it out, and run kestrel venue witness W");
@@ -29,7 +40,9 @@ public final class UpgradeWitness {
         OneStopUpgrade.requireStopped(folder);
         if (given != null) {
             var _ = folder.operator();
-            return Optional.of(WitnessCommand.prepare(folder, given));
+            String place = WitnessCommand.prepare(folder, given);
+            LocalWitness.forget(folder);
+            return Optional.of(place);
         }
         if (folder.hasOperator() && LocalWitness.canServe(folder)) {
             String place = LocalWitness.create(folder);
@@ -43,7 +56,13 @@ public final class UpgradeWitness {
     }
 
     public static void name(ClusterFolder folder, String place) {
-        Clients.run(folder, folder.operator(), client -> name(client, place));
+        Clients.run(folder, folder.operator(), client -> {
+            // An operator may have named one since an earlier start was interrupted.
+            if (!client.venue().witness().exists()) {
+                name(client, place);
+            }
+        });
+        DueWitness.forget(folder);
     }
 
     static void name(BlockingClient client, String place) {

@@ -20,7 +20,7 @@ import picocli.CommandLine.Parameters;
 
 @Command(
         name = "witness",
-        description = "Names the witness that records each withdrawal, or moves the payout log there.")
+        description = "Names the witness that records each withdrawal, moves the payout log there, or takes it up at its new address.")
 final class WitnessCommand extends OperatorCommand {
     @Parameters(paramLabel = "W", description = "A folder that all funds hosts mount, or a file that names a bucket.")
     Path place = Path.of("");
@@ -54,6 +54,13 @@ final class WitnessCommand extends OperatorCommand {
         }
         operate(client, action);
         goOn(client, action);
+    }
+
+    /** An interrupted run that named another place is no earlier run of this one. */
+    @Override
+    boolean isUnprepared(BlockingClient client, Operation earlier) {
+        return !(earlier instanceof SetWitness named
+                && named.place().equals(WitnessPlace.of(place, List.of()).name()));
     }
 
     @Override

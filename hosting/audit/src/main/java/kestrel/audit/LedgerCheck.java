@@ -132,7 +132,8 @@ final class LedgerCheck {
 
     private void transfer(long stamp, Transfer transfer) {
         findings.transfers.increment();
-        if (transfer.units >= 0 || !operations.isFrozen(transfer.account, stamp)) {
+        // What is booked after a restore had been paid already.
+        if (transfer.units >= 0 || transfer.rebooked || !operations.isFrozen(transfer.account, stamp)) {
             return;
         }
         if (OperationCheck.knowsAtOnce(stamp)) {

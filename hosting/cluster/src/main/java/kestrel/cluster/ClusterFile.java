@@ -73,8 +73,9 @@ public record ClusterFile(
         return new ClusterFile(version, id, history, site, test, spin, tls, shards, tuning, List.copyOf(changed));
     }
 
+    /** For a restored venue, which has this release's rules whichever took its backup. */
     ClusterFile inHistory(long begun) {
-        return new ClusterFile(version, id, begun, 0, test, spin, tls, shards, tuning, members);
+        return new ClusterFile(FolderVersion.CURRENT, id, begun, 0, test, spin, tls, shards, tuning, members);
     }
 
     /** It names no history, since a forced promotion begins one in the same files. */

@@ -81,7 +81,7 @@ public final class HostFolder {
         if (names.stream()
                 .map(name -> folder.member(name).role())
                 .anyMatch(role -> role == Role.FUNDS || role == Role.SPARE)) {
-            files.addAll(WitnessPlace.keyFiles(folder));
+            files.addAll(WitnessKeys.files(folder));
             files.add(folder.credentialFile(FollowedFile.CREDENTIAL));
             files.add(folder.credentialFile(FollowedFile.LATER_SECRET));
         }

@@ -1,5 +1,6 @@
 package kestrel.cluster;
 
+import kestrel.replication.payout.PayoutFiles;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -100,19 +101,30 @@ public final class LocalWitness {
                         path + " is a copy of the witness that init made, or is on another machine",
                         new IOException(name));
             }
+            // Release 0.7.0 made none.
+            if (marksIn(path).isEmpty()) {
+                markBirth(path);
+            }
             return new FolderDisk(path);
         } catch (IOException e) {
             throw new UncheckedIOException("cannot read " + path, e);
         }
     }
 
-    /** A witness that release 0.7.0 made has no mark until now. */
-    private static boolean isAsBorn(Path path) throws IOException {
-        List<String> marks = marksIn(path);
-        if (marks.isEmpty()) {
-            markBirth(path);
+    /** For a folder that an operator names by its path, which is how a witness that has only been renamed is taken up. */
+    static void requireNoCopy(Path path, ClusterFolder folder) {
+        try {
+            if (Files.isDirectory(path.resolve(PayoutFiles.rootOf(folder.file().id()))) && !isAsBorn(path)) {
+                throw new CommandException(path + " is a copy of the witness that init made, and may lack payouts."
+                        + " If the original is lost, name an empty place, with --force");
+            }
+        } catch (IOException e) {
+            throw CommandException.cannot("read", path, e);
         }
-        for (String mark : marks) {
+    }
+
+    private static boolean isAsBorn(Path path) throws IOException {
+        for (String mark : marksIn(path)) {
             if (!mark.equals(markFor(path.resolve(mark)))) {
                 return false;
             }

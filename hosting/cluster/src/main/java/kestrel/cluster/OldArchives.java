@@ -51,22 +51,24 @@ public final class OldArchives {
 
     /** Posts in each archive that is in reach, and waits until a cluster that looks there has stopped. */
     public static void end(ClusterFolder restored) {
-        List<String> places;
-        try {
-            places = Files.exists(listIn(restored)) ? Files.readAllLines(listIn(restored)) : List.of();
-        } catch (IOException e) {
-            throw CommandException.cannot("read", listIn(restored), e);
-        }
-        if (places.stream()
-                        .filter(place -> post(restored, listIn(restored).resolveSibling(place)))
-                        .count()
-                > 0) {
+        if (post(restored)) {
             Progress.say("the old cluster's archive now says that its history is over; waiting for it to notice");
             long untilNanos = System.nanoTime() + SupersededGuard.STOPS_WITHIN_NANOS;
             for (long left; (left = untilNanos - System.nanoTime()) > 0; ) {
                 LockSupport.parkNanos(left);
             }
         }
+    }
+
+    /** Returns whether any notice was posted. */
+    static boolean post(ClusterFolder restored) {
+        List<String> places;
+        try {
+            places = Files.exists(listIn(restored)) ? Files.readAllLines(listIn(restored)) : List.of();
+        } catch (IOException e) {
+            throw CommandException.cannot("read", listIn(restored), e);
+        }
+        return places.stream().filter(place -> post(restored, listIn(restored).resolveSibling(place))).count() > 0;
     }
 
     private static boolean post(ClusterFolder restored, Path place) {

@@ -58,6 +58,12 @@ final class TomlFile {
         return this;
     }
 
+    TomlFile without(String key) {
+        Map<String, Object> rest = new LinkedHashMap<>(table);
+        rest.remove(key);
+        return new TomlFile(rest);
+    }
+
     List<String> keys() {
         return List.copyOf(table.keySet());
     }

@@ -8,7 +8,6 @@ import java.util.List;
 import kestrel.bucket.BucketDisk;
 import kestrel.bucket.BucketSpec;
 import kestrel.platform.Disk;
-import kestrel.protocol.Key;
 import kestrel.runtime.FolderDisk;
 import org.jspecify.annotations.Nullable;
 
@@ -20,7 +19,6 @@ import org.jspecify.annotations.Nullable;
  * @param bucketFile null for a folder
  */
 public record WitnessPlace(String name, @Nullable Path bucketFile) {
-    static final String CREDENTIAL = "witness";
     private static final String IN_ARCHIVE =
             "the witness cannot be in the archive, since a copy of that may be restored";
 
@@ -57,9 +55,10 @@ public record WitnessPlace(String name, @Nullable Path bucketFile) {
     public void probe(ClusterFolder site) {
         try {
             if (bucketFile != null) {
-                WitnessProbe.check(bucket(site, TomlFile.read(bucketFile, ArchivePlace::read)));
+                WitnessProbe.check(bucket(site, WitnessKeys.latestIn(bucketFile)));
             } else {
                 VolatileStorage.requireLastingWitness(site, Path.of(name));
+                LocalWitness.requireNoCopy(Path.of(name), site);
                 WitnessProbe.check(Path.of(name));
             }
         } catch (UncheckedIOException e) {
@@ -69,25 +68,13 @@ public record WitnessPlace(String name, @Nullable Path bucketFile) {
 
     /** Gives a site's folder the bucket's keys, if there are any. */
     public void install(ClusterFolder site) {
-        Path file = site.credentialFile(CREDENTIAL);
-        try {
-            if (bucketFile != null) {
-                String keys = Files.readString(bucketFile);
-                // A payout log may still be in the bucket that was named before.
-                if (Files.exists(file) && !nameIn(file).equals(name)) {
-                    Path kept = site.credentialFile(
-                            CREDENTIAL + "-" + Key.hash(nameIn(file)).substring(0, 8));
-                    DurableFiles.replace(kept, Files.readString(file), DurableFiles.PRIVATE);
-                }
-                DurableFiles.replace(file, keys, DurableFiles.PRIVATE);
-            }
-        } catch (IOException e) {
-            throw CommandException.cannot("write", file, e);
+        if (bucketFile != null) {
+            WitnessKeys.add(site, WitnessKeys.latestIn(bucketFile));
         }
     }
 
     private static BucketDisk bucket(ClusterFolder site, BucketSpec spec) {
-        return new BucketDisk(spec, new FolderDisk(site.path().resolve("run").resolve(CREDENTIAL)));
+        return new BucketDisk(spec, new FolderDisk(site.path().resolve("run").resolve(WitnessKeys.CREDENTIAL)));
     }
 
     /** Throws {@code UncheckedIOException} if this host cannot. */
@@ -98,29 +85,16 @@ public record WitnessPlace(String name, @Nullable Path bucketFile) {
         if (name.startsWith("/")) {
             return FolderDisk.ofWitness(Path.of(name));
         }
-        Path file = site.credentialFile(CREDENTIAL);
         try {
-            Path keys = keyFiles(site).stream()
-                    .filter(each -> nameIn(each).equals(name))
-                    .findFirst()
-                    .orElseThrow(() -> new CommandException(file + " does not name " + name));
-            return bucket(site, TomlFile.read(keys, ArchivePlace::read));
+            return bucket(site, WitnessKeys.find(site, name));
         } catch (CommandException e) {
-            throw new UncheckedIOException(e.getMessage() + "; copy it from the operator's folder", new IOException(e));
+            throw new UncheckedIOException(
+                    e.getMessage() + "; copy credentials/witness*.toml from the operator's folder", new IOException(e));
         }
     }
 
-    /** Those of the latest bucket come first. */
-    static List<Path> keyFiles(ClusterFolder site) {
-        Path credentials = site.path().resolve(ClusterFolder.CREDENTIALS);
-        return FolderDisk.readOnly(credentials).list("").reversed().stream()
-                .filter(name -> name.matches(CREDENTIAL + "(-\\p{XDigit}{8})?\\.toml"))
-                .map(credentials::resolve)
-                .toList();
-    }
-
     private static String nameIn(Path keys) {
-        return TomlFile.read(keys, ArchivePlace::read).toString();
+        return WitnessKeys.latestIn(keys).toString();
     }
 
     private static boolean isInArchiveOf(Path site, Path path) {

@@ -1,5 +1,10 @@
 package kestrel.operations;
 
+import kestrel.cluster.CommandException;
+import java.nio.file.StandardOpenOption;
+import java.nio.file.Path;
+import java.nio.file.Files;
+import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
@@ -38,9 +43,6 @@ public final class ArchiveMaintenance {
     private final Duration pause;
     /** When the archive's latest backup was begun. The epoch while none is known, so that it shows as overdue. */
     private volatile Instant backedUp = Instant.EPOCH;
-
-    /** Since when the archive could have had a first backup. */
-    private @Nullable Instant wantedSince;
 
     private String problem = "";
 
@@ -158,10 +160,20 @@ public final class ArchiveMaintenance {
         }
         // A test cluster's first backup waits an interval, so that none falls into a short benchmark.
         if (isFirstSite && folder.file().test() && backedUp.equals(Instant.EPOCH)) {
-            wantedSince = Objects.requireNonNullElseGet(wantedSince, Instant::now);
-            return wantedSince.plus(interval);
+            return wantedSince().plus(interval);
         }
         return backedUp.plus(interval);
+    }
+
+    /** Since when the archive could have had a first backup. It is a file's date, so that a restart does not begin the wait anew. */
+    private Instant wantedSince() {
+        Path mark = folder.path().resolve("run").resolve("first-backup-wanted");
+        try {
+            Files.newOutputStream(mark, StandardOpenOption.CREATE, StandardOpenOption.APPEND).close();
+            return Files.getLastModifiedTime(mark).toInstant();
+        } catch (IOException e) {
+            throw CommandException.cannot("write", mark, e);
+        }
     }
 
     /** Storage may be mounted as late as the first trade, and would hide what was written before. */

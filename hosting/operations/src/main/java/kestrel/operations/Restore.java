@@ -153,10 +153,17 @@ public final class Restore {
                         + ", and other partitions have later entries, up to " + Manifest.timeOf(lastWork)
                         + (reach.lastStamp() >= lastWork
                                 ? ". Those are kept, since they rest on nothing that it lacks"
-                                : ". Those are left out, since they may rest on what it lacks" + remedy));
+                                : leftOut(stretch) + " are left out, since they may rest on what it lacks" + remedy));
             }
         });
         return found;
+    }
+
+    /** The order log carries the other partitions on beyond the end of one that was away. */
+    private String leftOut(ArchivedLogs.Stretch shorter) {
+        return Manifest.timeOf(reach.lastStamp()).isAfter(Manifest.timeOf(shorter.stamp()))
+                ? ". Those up to " + Manifest.timeOf(reach.lastStamp()) + " are kept, and the rest"
+                : ". Those";
     }
 
     /** Those of a TLS cluster's hosts that the backup has no certificate for, nor the key to make one. */

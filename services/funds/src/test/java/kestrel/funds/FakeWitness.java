@@ -1,5 +1,6 @@
 package kestrel.funds;
 
+import java.util.Objects;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -20,20 +21,30 @@ final class FakeWitness {
 
     private final Map<String, TreeMap<Long, PayoutRecord>> places = new HashMap<>();
 
+    /** The storage gets a new address, and the old one leads nowhere. */
+    void rename(String place, String address) {
+        places.put(address, Objects.requireNonNull(places.remove(place)));
+    }
+
     Report run(WitnessRequest errand) {
-        if (away) {
+        PayoutCursor cursor = errand.from();
+        PayoutRecord start = log(cursor.place()).get(Math.max(1, cursor.number()));
+        if (away || (cursor.hash() != 0 && (start == null || start.hash() != cursor.hash()))) {
             return Report.failed("no mount");
         }
-        PayoutCursor cursor = errand.from();
         List<PayoutRecord> records = new ArrayList<>();
         for (PayoutRecord next;
                 (next = log(cursor.place()).get(cursor.number() + 1)) != null;
                 cursor = cursor.after(next)) {
             records.add(next);
+            if (next.content() instanceof PayoutRecord.Moved) {
+                return new Report(records, false);
+            }
         }
         if (errand.append() != null && records.isEmpty()) {
             PayoutRecord appended = cursor.next(errand.append());
             log(cursor.place()).put(appended.number(), appended);
+            log(cursor.after(appended).place()).put(appended.number(), appended);
             records.add(appended);
         }
         return new Report(records, true);

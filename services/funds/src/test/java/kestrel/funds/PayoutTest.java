@@ -1,5 +1,7 @@
 package kestrel.funds;
 
+import kestrel.protocol.operate.SetFrozen;
+import kestrel.protocol.Asset;
 import static kestrel.funds.FakeVenue.BTC_USD;
 import static kestrel.funds.FakeVenue.USD;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -408,6 +410,75 @@ class PayoutTest {
         assertThat(restored.operate(new ClaimWitness(History.UNKNOWN))).isEmpty();
 
         assertThat(restored.pay("w", OUT)).isEqualTo(refused(Reason.VENUE_HALTED));
+    }
+
+    @Test
+    void aLogIsTakenUpAtItsNewAddressByTheVenueAndByARestoreFromBeforeAMove() {
+        Site old = new Site().witnessed();
+        Site restored = new Site().witnessed().restoredAs(7);
+        assertThat(old.operate(new SetWitness("/other", 0))).isEmpty();
+        old.pay("before", new Row(ANN, USD, -1));
+        witness.rename("/other", "/renamed");
+        old.passMillis(1100);
+
+        assertThat(old.operate(new SetWitness("/empty", 0))).contains("Nor does /empty have its log");
+        assertThat(old.operate(new SetWitness("/renamed", 0))).isEmpty();
+        old.failOver();
+        assertThat(old.pay("after", OUT)).isEqualTo(done(1, 0, 1));
+        assertThat(old.current().witness().place()).isEqualTo("/renamed");
+
+        restored.passMillis(1100);
+        assertThat(restored.operate(new SetWitness("/renamed", 0))).isEmpty();
+        restored.passMillis(1100);
+        assertThat(restored.operate(new SetHalted(false))).isEmpty();
+        assertThat(restored.rebook().booked()).isEqualTo(2);
+    }
+
+    @Test
+    void aBackupFromBeforeAWitnessWasGivenUpTakesUpTheNewLog() {
+        Site old = new Site().witnessed();
+        Site restored = new Site().witnessed().restoredAs(7);
+        witness.rename(PLACE, "/gone");
+        assertThat(old.operate(new SetWitness("/new", 5))).isEmpty();
+        old.pay("w", OUT);
+
+        assertThat(restored.operate(new SetWitness("/new", 0))).isEmpty();
+        assertThat(restored.operate(new ClaimWitness(History.FIRST))).isEmpty();
+        assertThat(restored.rebook().booked()).isEqualTo(1);
+        assertThat(old.pay("more", new Row(ANN, USD, -1))).isEqualTo(refused(Reason.SUPERSEDED));
+    }
+
+    @Test
+    void aVenueThatIsBroughtBackKnowsWhichLaterHistoryIsOver() {
+        Site old = new Site().witnessed();
+        assertThat(new Site().witnessed().restoredAs(7).operate(new SetHalted(false))).isEmpty();
+        old.passMillis(1100);
+
+        assertThat(old.operate(new ClaimWitness(7))).isEmpty();
+        old.failOver();
+        assertThat(old.current().witness().laterClaimant()).isEqualTo(7);
+    }
+
+    @Test
+    void aFrozenAccountsPayoutCanBeBookedByHand() {
+        Site restored = new Site().witnessed().restoredAs(7);
+        assertThat(restored.operate(new SetFrozen(ANN, true))).isEmpty();
+        assertThat(restored.operate(new SetWitness("/new", 5))).isEmpty();
+
+        assertThat(restored.pay("w", OUT)).isEqualTo(booked(1, 0, 5));
+    }
+
+    @Test
+    void theRetryOfAPayoutIsRepeatedAlthoughItsAssetHasAnotherId() {
+        Site restored = new Site().witnessed().restoredAs(7);
+        Asset here = restored.current().listing().assets().get(USD);
+        Payout.Source source = new Payout.Source(new Asset(9, here.name(), here.decimals()), "w", Digest.of("hash with id 9"), "bank");
+        witness.append(PLACE, new Paid(0, List.of(new Payout(new TransferId(0, 0, 4), ANN, 600, 0, source)), List.of()));
+        assertThat(restored.operate(new SetHalted(false))).isEmpty();
+        restored.rebook();
+
+        assertThat(restored.pay("w", new Row(ANN, USD, -1))).isEqualTo(refused(Reason.BATCH_MISMATCH));
+        assertThat(restored.pay("w", OUT)).isEqualTo(done(1, 1, 2));
     }
 
     private static Reply failed(int repeated, long epoch, Reason reason) {

@@ -1,5 +1,10 @@
 package kestrel.system;
 
+import kestrel.cluster.Credential;
+import java.net.http.HttpResponse;
+import java.net.http.HttpRequest;
+import java.net.http.HttpClient;
+import java.net.URI;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -113,12 +118,66 @@ class PayoutLogTest {
             withdraw(real, "shared").output();
             real.succeed("pack 127.0.0.1", packed);
 
-            ClusterFolder.deleteTree(files.resolve("shared"));
+            Files.move(files.resolve("shared"), files.resolve("renamed"));
+            assertThat(withdraw(real, "renamed").err()).contains("witness_away");
+            real.succeed("venue witness " + files.resolve("renamed"));
+            withdraw(real, "renamed").output();
+
+            ClusterFolder.deleteTree(files.resolve("renamed"));
             assertThat(withdraw(real, "lost").err()).contains("witness_away");
             real.succeed("venue witness " + files.resolve("new") + " --force --epoch=9");
             withdraw(real, "lost").output();
             assertThat(real.succeed("venue show")).contains("open,0,9,");
         }
+    }
+
+    @Test
+    @Tag("external")
+    void custodyPaysNothingThatIsBookedByHandAndFollowsTheOldVenueBack() throws IOException, InterruptedException {
+        try (TestCluster old = new TestCluster(files.resolve("old"), "--witness=" + files.resolve("witness"))) {
+            old.upAndFund();
+            old.succeed("key issue custody --access=read --accounts=all", "--out=" + files.resolve("custody.toml"));
+            old.succeed("backup", "--to=" + files.resolve("backup"));
+            withdraw(old, "undone").output();
+            assertThat(paidBy(old)).containsExactly("undone");
+
+            try (TestCluster restored = restore("restored", files.resolve("backup"), "--no-archive")) {
+                restored.succeed("account freeze 1");
+                restored.succeed("venue rebook");
+                restored.succeed("audit");
+                assertThat(paidBy(restored)).isEmpty();
+
+                String history = restored.succeed("venue show").lines().toList().getLast().split(",", -1)[1];
+                old.succeed("venue open --supersede=" + history);
+                withdraw(old, "back").output();
+                assertThat(statusOfFeed(old, "history=" + history)).isEqualTo(410);
+                assertThat(statusOfFeed(old, "history=" + (Long.parseLong(history) + 1))).isEqualTo(503);
+                assertThat(paidBy(old)).containsExactly("back");
+                old.handle.processes().killAllForGood();
+
+                restored.succeed("venue witness " + files.resolve("new") + " --force --epoch=9");
+                assertThat(withdraw(restored, "back").output()).contains("booked only");
+                restored.succeed("venue open");
+                assertThat(paidBy(restored)).isEmpty();
+                assertThat(restored.succeed("ledger")).containsPattern(",back,operator-\\d+,,,true\n");
+                restored.succeed("audit");
+            }
+        }
+    }
+
+    private int statusOfFeed(TestCluster venue, String query) throws IOException, InterruptedException {
+        Credential key = venue.folder.operator();
+        HttpRequest request = HttpRequest.newBuilder(URI.create(urlOf(venue) + "/v1/ledger?" + query))
+                .header("Authorization", "Bearer " + key.id() + ":" + key.secret())
+                .build();
+        try (HttpClient http = HttpClient.newHttpClient()) {
+            return http.send(request, HttpResponse.BodyHandlers.discarding()).statusCode();
+        }
+    }
+
+    private static String urlOf(TestCluster venue) {
+        return venue.folder.url(Objects.requireNonNull(
+                venue.folder.member("gateway-0").endpoints().http()));
     }
 
     private Invocation withdraw(TestCluster venue, String reference) throws IOException {
@@ -148,12 +207,10 @@ class PayoutLogTest {
     }
 
     private Run custody(TestCluster venue) throws IOException, InterruptedException {
-        String url = venue.folder.url(Objects.requireNonNull(
-                venue.folder.member("gateway-0").endpoints().http()));
         Process python = new ProcessBuilder(
                         "/usr/bin/python3",
                         "../../examples/custody.py",
-                        url,
+                        urlOf(venue),
                         "--key=" + files.resolve("custody.toml"),
                         "--books=" + files.resolve("books.db"))
                 .redirectErrorStream(true)

@@ -1,5 +1,9 @@
 package kestrel.system;
 
+import kestrel.protocol.Rulebook;
+import kestrel.cluster.FolderVersion;
+import kestrel.cluster.legacy.OneStopUpgrade;
+import kestrel.cli.operate.UpgradeWitness;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -22,6 +26,10 @@ class WitnessUpgradeTest extends ReleasedFixture {
                 .contains("cannot be in a site's folder");
         assertThat(dir.resolve("cluster.toml")).hasContent(released);
 
+        // What a start leaves that is killed while it waits for its processes.
+        assertThat(UpgradeWitness.prepare(ClusterFolder.open(dir), null)).isPresent();
+        OneStopUpgrade.begin(ClusterFolder.open(dir));
+
         try (TestCluster venue = new TestCluster(ClusterFolder.open(dir))) {
             venue.succeed("up");
             withdraw(venue).output();
@@ -39,7 +47,9 @@ class WitnessUpgradeTest extends ReleasedFixture {
                     "restore --from=" + work.resolve("latest") + " --base-port=" + ClusterPlan.findFreePorts(40),
                     work.resolve("restored"));
             try (TestCluster restored = new TestCluster(ClusterFolder.open(work.resolve("restored")))) {
+                assertThat(restored.folder.file().version()).isEqualTo(FolderVersion.of(Rulebook.LATEST));
                 restored.succeed("up");
+                assertThat(restored.run("upgrade finalize").err()).contains("name one with --witness");
                 assertThat(restored.run("venue open").err()).contains("knows of no witness");
                 String name = "venue witness " + work.resolve("witness");
                 assertThat(restored.run(name).err()).contains("holds no payout log");

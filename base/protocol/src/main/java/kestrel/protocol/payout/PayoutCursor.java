@@ -21,6 +21,10 @@ public record PayoutCursor(String place, long number, long hash) {
                 && (number > 0 ? record.previousHash() == hash : hash == 0 || record.hash() == hash);
     }
 
+    public PayoutCursor at(String address) {
+        return new PayoutCursor(address, number, hash);
+    }
+
     public PayoutCursor after(PayoutRecord record) {
         return new PayoutCursor(
                 record.content() instanceof PayoutRecord.Moved(String to) ? to : place, record.number(), record.hash());

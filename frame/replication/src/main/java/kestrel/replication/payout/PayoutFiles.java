@@ -37,7 +37,12 @@ public final class PayoutFiles {
     /** {@code places} opens a witness, and may throw {@code UncheckedIOException}. */
     public PayoutFiles(Function<String, Disk> places, long clusterId) {
         this.places = places;
-        root = "payouts-" + HexFormat.of().toHexDigits(clusterId);
+        root = rootOf(clusterId);
+    }
+
+    /** The folder of a witness that has this venue's log. */
+    public static String rootOf(long clusterId) {
+        return "payouts-" + HexFormat.of().toHexDigits(clusterId);
     }
 
     /** No other errand, of any venue, may ever have the same {@code draftId}. */

@@ -1,5 +1,6 @@
 package kestrel.replication.payout;
 
+import java.util.HashMap;
 import java.util.ArrayDeque;
 import java.util.Map;
 import java.util.Objects;
@@ -37,7 +38,9 @@ public final class WitnessCourier {
     private final Map<String, Disk> buckets = new ConcurrentHashMap<>();
 
     private final ArrayDeque<Recorded> uncommitted = new ArrayDeque<>();
-    private @Nullable StorageProbeWorkers workers;
+    /** By place, so that storage which hangs keeps no errand from other storage. */
+    private final Map<String, StorageProbeWorkers> workers = new HashMap<>();
+
     private @Nullable WitnessRequest waiting;
     private long waitsForPosition;
     /** Rises when the errand under way is given up, so that its report is dropped. */
@@ -111,8 +114,8 @@ public final class WitnessCourier {
 
     /** For a member that does not lead. The answer never comes while the storage hangs. */
     void tryReading(PayoutCursor from, Consumer<Boolean> answer) {
-        if (workers().hasRoom()) {
-            workers().submit(() -> files.run(new WitnessRequest(from, null), 0), done -> {
+        if (workersFor(from).hasRoom()) {
+            workersFor(from).submit(() -> files.run(new WitnessRequest(from, null), 0), done -> {
                 if (!done.trouble().isEmpty()) {
                     buckets.clear();
                 }
@@ -135,10 +138,10 @@ public final class WitnessCourier {
     private void start(WitnessRequest errand, long nowNanos) {
         last = errand;
         overdueAt = nowNanos + PATIENCE_NANOS;
-        if (workers().hasRoom()) {
+        if (workersFor(errand.from()).hasRoom()) {
             long started = attempt;
             long draftId = platform.random().nextLong();
-            workers().submit(() -> files.run(errand, draftId), done -> {
+            workersFor(errand.from()).submit(() -> files.run(errand, draftId), done -> {
                 if (started == attempt) {
                     finish(done);
                 }
@@ -146,9 +149,8 @@ public final class WitnessCourier {
         }
     }
 
-    private StorageProbeWorkers workers() {
-        workers = workers == null ? new StorageProbeWorkers(platform, "payouts") : workers;
-        return workers;
+    private StorageProbeWorkers workersFor(PayoutCursor cursor) {
+        return workers.computeIfAbsent(cursor.place(), _ -> new StorageProbeWorkers(platform, "payouts"));
     }
 
     private void finish(Report done) {

@@ -10,7 +10,6 @@ import kestrel.protocol.Reason;
 import kestrel.protocol.Side;
 import kestrel.protocol.Transfer;
 import kestrel.protocol.TransferId;
-import kestrel.protocol.operate.RetireBatch.Digest;
 import kestrel.protocol.payout.FailedRow;
 import kestrel.protocol.payout.Payout;
 import kestrel.protocol.payout.PayoutRecord;
@@ -115,8 +114,8 @@ public final class Movements {
 
     public void rebook(long serial, int asset) {
         Payout payout = state.payouts.owed.book(serial);
-        if (payout.source().isOnlyBooked() && rules.markBookings()) {
-            state.payouts.earlier.mark(Digest.of(payout.source().reference()), EarlierAnswers.Mark.ONLY_BOOKED);
+        if (rules.markBookings()) {
+            state.payouts.earlier.add(payout, asset);
         }
         depositOrWithdraw(payout.account(), asset, -payout.units());
     }

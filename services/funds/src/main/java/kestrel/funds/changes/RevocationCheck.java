@@ -55,8 +55,8 @@ public final class RevocationCheck {
         senders.put(batch, Envelope.keyTagOf(keyId));
     }
 
-    void onTransfer(int batch, long account, long units) {
-        if (units < 0 && state.restrictions.isFrozen(account)) {
+    void onTransfer(int batch, long account, boolean pays) {
+        if (pays && state.restrictions.isFrozen(account)) {
             violations.accept("account " + account + " withdrew while it was frozen");
         }
         if (senders.containsKey(batch) && state.restrictions.isRevoked(senders.get(batch))) {

@@ -19,6 +19,7 @@ final class TransferReplayer {
     private final long[] accounts = new long[Lookahead.GROUP];
     private final int[] assets = new int[Lookahead.GROUP];
     private final long[] units = new long[Lookahead.GROUP];
+    private final boolean[] pays = new boolean[Lookahead.GROUP];
     private int count;
 
     TransferReplayer(FundsState state, ChangeReader reader) {
@@ -44,6 +45,7 @@ final class TransferReplayer {
             state.movements.noteTransfer(batch, transfer);
             accounts[count] = transfer.account;
             assets[count] = transfer.asset;
+            pays[count] = transfer.units < 0 && !transfer.rebooked;
             units[count++] = transfer.units;
             prefetch.transfer(transfer.account, transfer.asset);
         }
@@ -55,7 +57,7 @@ final class TransferReplayer {
         for (int i = 0; i < count; i++) {
             state.movements.transfer(batch, accounts[i], assets[i], units[i]);
             if (revocations != null) {
-                revocations.onTransfer(batch, accounts[i], units[i]);
+                revocations.onTransfer(batch, accounts[i], pays[i]);
             }
         }
         count = 0;

@@ -1,5 +1,7 @@
 package kestrel.funds.payouts;
 
+import kestrel.protocol.payout.Payout;
+import kestrel.protocol.funds.Call.Transfers.Row;
 import static kestrel.state.RecordTable.NONE;
 
 import kestrel.protocol.Reason;
@@ -11,7 +13,7 @@ import kestrel.state.RecordTable;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What a rerun must be told of the batches that a restore undid, besides which rows were paid: {@link OwedPayouts} has those. It is
+ * What a rerun must be told of the batches that a restore undid, beyond what {@link OwedPayouts} has. It is
  * kept for good, and grows only with what restores undo.
  */
 public final class EarlierAnswers {
@@ -22,18 +24,24 @@ public final class EarlierAnswers {
         /** It was paid from under rules that did not, so any other row of it may have failed. */
         FAILURES_UNRECORDED,
         /** An operator has booked it by hand, since custody had paid it and no witness had it. */
-        ONLY_BOOKED
+        ONLY_BOOKED,
+        /** It paid an asset that has another id here, so the same rows now have another hash. */
+        ASSET_HAS_NEW_ID
     }
 
     private static final int ACCOUNT = 0;
     private static final int REASON = 1;
+    private static final int ASSET = 1;
+    private static final int UNITS = 2;
     private static final int MARKS = 0;
 
     private final RecordTable failures;
+    private final RecordTable paidRows;
     private final RecordTable batches;
 
     EarlierAnswers(Memory memory) {
         failures = memory.addedIn(Rulebook.V0_8).newTable(REASON + 1);
+        paidRows = memory.addedIn(Rulebook.V0_8).newTable(UNITS + 1);
         batches = memory.addedIn(Rulebook.V0_8).newTable(MARKS + 1);
     }
 
@@ -52,6 +60,28 @@ public final class EarlierAnswers {
     public void mark(Digest reference, Mark mark) {
         int slot = batches.findOrInsert(reference.high(), reference.low());
         batches.set(slot, MARKS, batches.get(slot, MARKS) | bit(mark));
+    }
+
+    /** Whether the row with that number was paid, and is not the given one. */
+    public boolean wasPaidOtherwise(Digest reference, long number, Row row) {
+        int slot = paidRows.find(reference.high(), reference.low() + number);
+        return slot != NONE
+                && !row.equals(new Row(paidRows.get(slot, ACCOUNT), (int) paidRows.get(slot, ASSET), paidRows.get(slot, UNITS)));
+    }
+
+    /** For a payout that is booked again, in the asset that has this id here. */
+    public void add(Payout payout, int asset) {
+        Digest reference = Digest.of(payout.source().reference());
+        int slot = paidRows.findOrInsert(reference.high(), reference.low() + payout.row());
+        paidRows.set(slot, ACCOUNT, payout.account());
+        paidRows.set(slot, ASSET, asset);
+        paidRows.set(slot, UNITS, -payout.units());
+        if (payout.source().isOnlyBooked()) {
+            mark(reference, Mark.ONLY_BOOKED);
+        }
+        if (payout.source().asset().id() != asset) {
+            mark(reference, Mark.ASSET_HAS_NEW_ID);
+        }
     }
 
     void add(FailedRow failed) {

@@ -1,5 +1,6 @@
 package kestrel.funds.payouts;
 
+import kestrel.protocol.Rulebook;
 import java.util.Objects;
 import java.util.function.Consumer;
 import kestrel.funds.FundsState;
@@ -140,7 +141,7 @@ public final class PayoutRecorder {
     public void onReport(Report report) {
         Running ended = Objects.requireNonNull(running);
         running = null;
-        boolean isOfVenuesLog = ended.errand.from().equals(payouts.cursor());
+        boolean isOfVenuesLog = ended.errand.from().equals(cursor());
         if (isOfVenuesLog && report.trouble().isEmpty()) {
             for (PayoutRecord record : report.records()) {
                 if (!payouts.isContradicted()) {
@@ -169,6 +170,11 @@ public final class PayoutRecorder {
 
     boolean needsWitness() {
         return context.needsWitness() && !venue().witness().drill();
+    }
+
+    /** The partition's cursor, with the address at which its place is now reached. */
+    PayoutCursor cursor() {
+        return payouts.cursor().at(venue().witness().addressOf(payouts.cursor().place()));
     }
 
     /** Whether the last read found no further record. */
@@ -214,7 +220,7 @@ public final class PayoutRecorder {
     }
 
     private Running routine(@Nullable Paid append) {
-        PayoutCursor from = payouts.cursor();
+        PayoutCursor from = cursor();
         boolean hasSeenEnd = hasReachedEnd && !payouts.lacksClaim();
         return new Running(
                 new WitnessRequest(from, append, hasSeenEnd, upkeep.next(from.number(), waiters.now())), null);
@@ -230,6 +236,9 @@ public final class PayoutRecorder {
                 .at(
                         payouts.cursor().place(),
                         holds ? payouts.lastClaim().epoch() : venue.witness().epoch());
+        if (payouts.lastClaim().history() > venue.listing().history() && venue.rulebook().includes(Rulebook.V0_8)) {
+            witness = witness.claimedBy(payouts.lastClaim().history());
+        }
         if (venue.owesFence() == holds || !witness.equals(venue.witness())) {
             Venue next = venue.withWitness(witness).owingFence(!holds);
             configure.accept((holds ? next : new SetHalted(true).applyTo(next)).nextVersion());

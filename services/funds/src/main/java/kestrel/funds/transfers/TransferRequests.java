@@ -1,5 +1,6 @@
 package kestrel.funds.transfers;
 
+import java.util.stream.LongStream;
 import static kestrel.state.RecordTable.NONE;
 
 import java.util.ArrayDeque;
@@ -138,7 +139,7 @@ public final class TransferRequests {
         return context.pressure();
     }
 
-    private @Nullable Reason fault(Row row, long roomMark, long keyTag, boolean byOperator) {
+    private @Nullable Reason fault(Row row, long roomMark, long keyTag, boolean isBooking) {
         if (row.account() < 0 || !state.owns(row.account())) {
             return Reason.UNKNOWN_ACCOUNT;
         }
@@ -149,10 +150,10 @@ public final class TransferRequests {
             return Reason.BAD_AMOUNT;
         }
         // What a restore undid must be booked again before the customer can take the same money out.
-        if (row.units() < 0 && state.listing().isHalted() && !(byOperator && takesBookings())) {
+        if (row.units() < 0 && state.listing().isHalted() && !isBooking) {
             return Reason.VENUE_HALTED;
         }
-        if (row.units() < 0 && state.restrictions.isFrozen(row.account())) {
+        if (row.units() < 0 && !isBooking && state.restrictions.isFrozen(row.account())) {
             return Reason.ACCOUNT_FROZEN;
         }
         if (row.units() < 0) {
@@ -347,7 +348,7 @@ public final class TransferRequests {
         }
 
         private @Nullable Reason start() {
-            if (state.payouts.owed.contradicts(id, Digest.of(call.contentHash()))) {
+            if (state.payouts.owed.contradicts(id, Digest.of(call.contentHash())) && !differsOnlyInAssetIds()) {
                 return Reason.BATCH_MISMATCH;
             }
             Reason refusal = refusal();
@@ -393,6 +394,14 @@ public final class TransferRequests {
             return refusal;
         }
 
+        /** A batch's hash covers its assets' ids, and an asset that is listed again after a restore may get another. */
+        private boolean differsOnlyInAssetIds() {
+            EarlierAnswers earlier = state.payouts.earlier;
+            return earlier.has(id, EarlierAnswers.Mark.ASSET_HAS_NEW_ID)
+                    && LongStream.range(call.firstRow(), call.firstRow() + call.rows().size())
+                            .noneMatch(row -> earlier.wasPaidOtherwise(id, row, rowAt(row)));
+        }
+
         private @Nullable Reason check(Row row) {
             // Its sender does not yet know where else to send the row of an account that has moved.
             if (state.isDividing() && (state.isPaused() || !state.owns(row.account()))) {
@@ -411,7 +420,7 @@ public final class TransferRequests {
             if (row.units() < 0 && state.payouts.isInDoubt(id)) {
                 return Reason.TOO_OLD;
             }
-            Reason fault = state.lag.weigh(fault(row, roomMark, caller.keyTag(), byOperator));
+            Reason fault = state.lag.weigh(fault(row, roomMark, caller.keyTag(), byOperator && takesBookings()));
             if (fault != null || row.units() > 0) {
                 return fault;
             }

@@ -9,7 +9,6 @@ import java.nio.file.Path;
 import java.util.List;
 import kestrel.bucket.BucketDisk;
 import kestrel.bucket.BucketSpec;
-import kestrel.bucket.FakeBucket;
 import kestrel.protocol.Listing;
 import kestrel.runtime.FolderDisk;
 import org.junit.jupiter.api.Test;

@@ -6,4 +6,4 @@
 
 **Fix.** The wait is counted from the date of a file in `run/`.
 
-**Test.** `ArchiveMaintenanceTest`.
+**Test.** `FirstBackupTest`.

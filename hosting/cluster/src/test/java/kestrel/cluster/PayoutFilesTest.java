@@ -1,5 +1,6 @@
 package kestrel.cluster;
 
+import java.util.function.Supplier;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -161,18 +162,24 @@ class PayoutFilesTest {
     void anUploadThatFailsLeavesNoDraft() {
         PayoutCursor start = begin("a");
         Disk folder = new FolderDisk(root.resolve("a"));
-        Disk refusing = (Disk) Proxy.newProxyInstance(
-                Disk.class.getClassLoader(), new Class<?>[] {Disk.class}, (_, method, arguments) -> {
-                    if (method.getName().equals("renameIfAbsent")) {
-                        throw new UncheckedIOException("over quota", new IOException());
-                    }
-                    return method.invoke(folder, arguments);
-                });
+        Disk refusing = except(folder, "renameIfAbsent", () -> {
+            throw new UncheckedIOException("over quota", new IOException());
+        });
 
         Report report = new PayoutFiles(_ -> refusing, 1).run(new WitnessRequest(start, paid(0, 1)), 0);
 
         assertThat(report.trouble()).isEqualTo("over quota");
         assertThat(folder.list(LOG)).containsExactly("1.record");
+    }
+
+    @Test
+    void aClaimIsSeenThroughACacheOfAbsentNames() {
+        PayoutCursor start = begin("a");
+        run(start, new Claim(7, 2));
+        Disk caching = except(new FolderDisk(root.resolve("a")), "exists", () -> false);
+
+        assertThat(contents(new PayoutFiles(_ -> caching, 1).run(new WitnessRequest(start, null, true, null), 0)))
+                .containsExactly(new Claim(7, 2));
     }
 
     @Test
@@ -184,6 +191,14 @@ class PayoutFilesTest {
         PayoutCursor start = begin("a");
 
         assertThat(contents(run(start, paid(0, 1)))).containsExactly(paid(0, 1));
+    }
+
+    /** The disk, but for one method. */
+    private static Disk except(Disk disk, String name, Supplier<Object> instead) {
+        return (Disk) Proxy.newProxyInstance(
+                Disk.class.getClassLoader(),
+                new Class<?>[] {Disk.class},
+                (_, method, arguments) -> method.getName().equals(name) ? instead.get() : method.invoke(disk, arguments));
     }
 
     /** Makes a log of so many records in place "a", without a sync for each. */

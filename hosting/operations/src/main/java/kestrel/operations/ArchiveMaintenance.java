@@ -160,14 +160,14 @@ public final class ArchiveMaintenance {
         }
         // A test cluster's first backup waits an interval, so that none falls into a short benchmark.
         if (isFirstSite && folder.file().test() && backedUp.equals(Instant.EPOCH)) {
-            return wantedSince().plus(interval);
+            return wantedSince(folder.path()).plus(interval);
         }
         return backedUp.plus(interval);
     }
 
     /** Since when the archive could have had a first backup. It is a file's date, so that a restart does not begin the wait anew. */
-    private Instant wantedSince() {
-        Path mark = folder.path().resolve("run").resolve("first-backup-wanted");
+    static Instant wantedSince(Path cluster) {
+        Path mark = cluster.resolve("run").resolve("first-backup-wanted");
         try {
             Files.newOutputStream(mark, StandardOpenOption.CREATE, StandardOpenOption.APPEND).close();
             return Files.getLastModifiedTime(mark).toInstant();

@@ -151,19 +151,21 @@ public final class Restore {
             } else if (stretch.stamp() < lastWork) {
                 found.add(archive + " ends at " + Manifest.timeOf(stretch.stamp())
                         + ", and other partitions have later entries, up to " + Manifest.timeOf(lastWork)
-                        + (reach.lastStamp() >= lastWork
-                                ? ". Those are kept, since they rest on nothing that it lacks"
-                                : leftOut(stretch) + " are left out, since they may rest on what it lacks" + remedy));
+                        + fateOfLater(stretch.stamp(), reach.lastStamp(), lastWork)
+                        + (reach.lastStamp() >= lastWork ? "" : remedy));
             }
         });
         return found;
     }
 
-    /** The order log carries the other partitions on beyond the end of one that was away. */
-    private String leftOut(ArchivedLogs.Stretch shorter) {
-        return Manifest.timeOf(reach.lastStamp()).isAfter(Manifest.timeOf(shorter.stamp()))
-                ? ". Those up to " + Manifest.timeOf(reach.lastStamp()) + " are kept, and the rest"
-                : ". Those";
+    /** Of the entries beyond a shorter partition's end. The order log may carry the others on for a part of the way. */
+    static String fateOfLater(long shorterStamp, long keptStamp, long lastWorkStamp) {
+        if (keptStamp >= lastWorkStamp) {
+            return ". Those are kept, since they rest on nothing that it lacks";
+        }
+        Instant kept = Manifest.timeOf(keptStamp);
+        return (kept.isAfter(Manifest.timeOf(shorterStamp)) ? ". Those up to " + kept + " are kept, and the rest" : ". Those")
+                + " are left out, since they may rest on what it lacks";
     }
 
     /** Those of a TLS cluster's hosts that the backup has no certificate for, nor the key to make one. */

@@ -1,5 +1,6 @@
 package kestrel.operations;
 
+import kestrel.protocol.Stamp;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -52,6 +53,16 @@ class ArchivedLogsTest {
         ClusterFolder.deleteTree(archive.resolve("funds-0"));
 
         assertThatThrownBy(replay::run).hasMessageContaining("can no longer be read at position 0");
+    }
+
+    @Test
+    void theShortfallNamesTheTimeUpToWhichOtherPartitionsAreKept() {
+        long second = Stamp.at(1_000_000);
+
+        assertThat(Restore.fateOfLater(second, second, 3 * second)).startsWith(". Those are left out");
+        assertThat(Restore.fateOfLater(second, 2 * second, 3 * second))
+                .startsWith(". Those up to 1970-01-01T00:00:02Z are kept, and the rest are left out");
+        assertThat(Restore.fateOfLater(second, 3 * second, 3 * second)).startsWith(". Those are kept");
     }
 
     @Test

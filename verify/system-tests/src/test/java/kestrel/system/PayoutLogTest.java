@@ -1,5 +1,7 @@
 package kestrel.system;
 
+import kestrel.protocol.operate.SetWitness;
+import kestrel.cli.operate.PendingAction;
 import kestrel.cluster.Credential;
 import java.net.http.HttpResponse;
 import java.net.http.HttpRequest;
@@ -104,7 +106,7 @@ class PayoutLogTest {
     }
 
     @Test
-    void theWitnessThatInitMakesServesOneMachineUntilItIsMoved() throws IOException {
+    void theWitnessThatInitMakesServesOneMachineUntilItIsMoved() throws IOException, InterruptedException {
         Invocation.in(files.resolve("real"), "init", "--shards=2", "--matching=2", "--gateways=1")
                 .output();
         try (TestCluster real = new TestCluster(ClusterFolder.open(files.resolve("real")))) {
@@ -113,7 +115,11 @@ class PayoutLogTest {
             String[] packed = {"--to=" + files.resolve("packed")};
             assertThat(real.run("pack 127.0.0.1", packed).err()).contains("venue witness");
 
+            Path pending = OperatorCommandsTest.pendingFileOf(real.folder, () -> real.succeed("venue witness " + files.resolve("wrong")));
+            // As that command leaves things if it is interrupted.
+            new PendingAction(new SetWitness(files.resolve("wrong").toString(), 0)).save(pending);
             real.succeed("venue witness " + files.resolve("shared"));
+            assertThat(real.succeed("venue show")).contains(files.resolve("shared").toString());
             ClusterFolder.deleteTree(files.resolve("real-witness"));
             withdraw(real, "shared").output();
             real.succeed("pack 127.0.0.1", packed);

@@ -230,12 +230,8 @@ class OperatorCommandsTest {
         return pendingFileOf(() -> succeed(command));
     }
 
-    private Path pendingFileOf(Runnable command) throws IOException, InterruptedException {
-        return pendingFileOf(folder, command);
-    }
-
     /** Runs a command, and returns the file in which it kept its action meanwhile. */
-    static Path pendingFileOf(ClusterFolder folder, Runnable command) throws IOException, InterruptedException {
+    private Path pendingFileOf(Runnable command) throws IOException, InterruptedException {
         Path pending = Files.createDirectories(folder.path().resolve("pending"));
         try (WatchService watcher = pending.getFileSystem().newWatchService()) {
             pending.register(watcher, StandardWatchEventKinds.ENTRY_CREATE);

@@ -1,5 +1,7 @@
 package kestrel.system;
 
+import java.nio.file.StandardWatchEventKinds;
+import java.nio.file.WatchService;
 import kestrel.protocol.operate.SetWitness;
 import kestrel.cli.operate.PendingAction;
 import kestrel.cluster.Credential;
@@ -115,9 +117,7 @@ class PayoutLogTest {
             String[] packed = {"--to=" + files.resolve("packed")};
             assertThat(real.run("pack 127.0.0.1", packed).err()).contains("venue witness");
 
-            Path pending = OperatorCommandsTest.pendingFileOf(real.folder, () -> real.succeed("venue witness " + files.resolve("wrong")));
-            // As that command leaves things if it is interrupted.
-            new PendingAction(new SetWitness(files.resolve("wrong").toString(), 0)).save(pending);
+            moveAsIfInterrupted(real, files.resolve("wrong"));
             real.succeed("venue witness " + files.resolve("shared"));
             assertThat(real.succeed("venue show")).contains(files.resolve("shared").toString());
             ClusterFolder.deleteTree(files.resolve("real-witness"));
@@ -168,6 +168,17 @@ class PayoutLogTest {
                 assertThat(restored.succeed("ledger")).containsPattern(",back,operator-\\d+,,,true\n");
                 restored.succeed("audit");
             }
+        }
+    }
+
+    /** Leaves the action pending, in the file that the command had for it. */
+    private static void moveAsIfInterrupted(TestCluster venue, Path place) throws IOException, InterruptedException {
+        Path pending = Files.createDirectories(venue.folder.path().resolve("pending"));
+        try (WatchService watcher = pending.getFileSystem().newWatchService()) {
+            pending.register(watcher, StandardWatchEventKinds.ENTRY_CREATE);
+            venue.succeed("venue witness " + place);
+            Path name = (Path) watcher.take().pollEvents().getFirst().context();
+            new PendingAction(new SetWitness(place.toString(), 0)).save(pending.resolve(name));
         }
     }
 

@@ -1,6 +1,6 @@
 package kestrel.funds.payouts;
 
-import java.nio.ByteBuffer;
+import kestrel.protocol.Bytes;
 import java.util.Arrays;
 import kestrel.protocol.Rulebook;
 import kestrel.protocol.payout.PayoutRecord;
@@ -45,9 +45,9 @@ final class RecordCopies {
         int length = record.bytes().length;
         starts.set(slotOf(number), at);
         ring.set(wordOf(at++), length);
-        ByteBuffer words = ByteBuffer.wrap(Arrays.copyOf(record.bytes(), padded(length)));
-        while (words.hasRemaining()) {
-            ring.set(wordOf(at++), words.getLong());
+        byte[] bytes = Arrays.copyOf(record.bytes(), padded(length));
+        for (int offset = 0; offset < bytes.length; offset += Long.BYTES) {
+            ring.set(wordOf(at++), Bytes.getLong(bytes, offset));
         }
         while (number - oldest >= MAX_RECORDS || at - starts.get(slotOf(oldest)) > RING_WORDS) {
             oldest++;
@@ -60,11 +60,11 @@ final class RecordCopies {
     PayoutRecord get(long number) {
         long at = starts.get(slotOf(number));
         int length = (int) ring.get(wordOf(at++));
-        ByteBuffer words = ByteBuffer.allocate(padded(length));
-        while (words.hasRemaining()) {
-            words.putLong(ring.get(wordOf(at++)));
+        byte[] bytes = new byte[padded(length)];
+        for (int offset = 0; offset < bytes.length; offset += Long.BYTES) {
+            Bytes.putLong(bytes, offset, ring.get(wordOf(at++)));
         }
-        return PayoutRecord.read(Arrays.copyOf(words.array(), length));
+        return PayoutRecord.read(Arrays.copyOf(bytes, length));
     }
 
     private static int padded(int length) {

@@ -1,9 +1,9 @@
 package kestrel.web;
 
-import kestrel.protocol.Venue;
 import kestrel.protocol.History;
 import kestrel.protocol.Listing;
 import kestrel.protocol.Reason;
+import kestrel.protocol.Venue;
 import kestrel.protocol.Words;
 import kestrel.protocol.client.Closure;
 

@@ -165,7 +165,9 @@ final class ThreadContext {
         if (error.status() == 500) {
             loop.noteBug(thrown);
         }
-        return error.laterHistory == 0 ? error : Epochs.review(error, loop.apis().directory().venue());
+        return error.laterHistory == 0
+                ? error
+                : Epochs.review(error, loop.apis().directory().venue());
     }
 
     /** Tells the peer that nothing more will come, while what it still sends is read and dropped. */

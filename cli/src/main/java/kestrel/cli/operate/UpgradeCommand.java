@@ -1,6 +1,5 @@
 package kestrel.cli.operate;
 
-import kestrel.protocol.operate.Operation;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -15,6 +14,7 @@ import kestrel.pipeline.health.ProcessStatus;
 import kestrel.protocol.Rulebook;
 import kestrel.protocol.Venue;
 import kestrel.protocol.operate.FinalizeUpgrade;
+import kestrel.protocol.operate.Operation;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;

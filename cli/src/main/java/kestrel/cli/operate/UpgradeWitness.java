@@ -1,6 +1,5 @@
 package kestrel.cli.operate;
 
-import kestrel.cluster.DueWitness;
 import java.nio.file.Path;
 import java.util.Optional;
 import kestrel.cli.options.Clients;
@@ -8,6 +7,7 @@ import kestrel.client.BlockingClient;
 import kestrel.client.ClientException;
 import kestrel.cluster.ClusterFolder;
 import kestrel.cluster.CommandException;
+import kestrel.cluster.DueWitness;
 import kestrel.cluster.LocalWitness;
 import kestrel.cluster.Progress;
 import kestrel.cluster.legacy.OneStopUpgrade;

@@ -20,7 +20,8 @@ import picocli.CommandLine.Parameters;
 
 @Command(
         name = "witness",
-        description = "Names the witness that records each withdrawal, moves the payout log there, or takes it up at its new address.")
+        description =
+                "Names the witness that records each withdrawal, moves the payout log there, or takes it up at its new address.")
 final class WitnessCommand extends OperatorCommand {
     @Parameters(paramLabel = "W", description = "A folder that all funds hosts mount, or a file that names a bucket.")
     Path place = Path.of("");

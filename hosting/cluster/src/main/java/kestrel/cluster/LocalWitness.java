@@ -1,6 +1,5 @@
 package kestrel.cluster;
 
-import kestrel.replication.payout.PayoutFiles;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -14,6 +13,7 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import kestrel.platform.Disk;
 import kestrel.protocol.payout.PayoutWitness;
+import kestrel.replication.payout.PayoutFiles;
 import kestrel.runtime.FolderDisk;
 
 /**

@@ -68,7 +68,10 @@ public final class OldArchives {
         } catch (IOException e) {
             throw CommandException.cannot("read", listIn(restored), e);
         }
-        return places.stream().filter(place -> post(restored, listIn(restored).resolveSibling(place))).count() > 0;
+        return places.stream()
+                        .filter(place -> post(restored, listIn(restored).resolveSibling(place)))
+                        .count()
+                > 0;
     }
 
     private static boolean post(ClusterFolder restored, Path place) {

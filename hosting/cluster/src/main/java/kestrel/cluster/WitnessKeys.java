@@ -68,10 +68,13 @@ final class WitnessKeys {
     }
 
     private static List<BucketSpec> allIn(Path file) {
-        return TomlFile.read(file, toml -> Stream.concat(
-                        Stream.of(toml.without(EARLIER)), toml.has(EARLIER) ? toml.tables(EARLIER).stream() : Stream.of())
-                .map(ArchivePlace::read)
-                .toList());
+        return TomlFile.read(
+                file,
+                toml -> Stream.concat(
+                                Stream.of(toml.without(EARLIER)),
+                                toml.has(EARLIER) ? toml.tables(EARLIER).stream() : Stream.of())
+                        .map(ArchivePlace::read)
+                        .toList());
     }
 
     private static void write(ClusterFolder site, String credential, String text) {

@@ -1,6 +1,5 @@
 package kestrel.cluster;
 
-import java.util.function.Supplier;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -12,6 +11,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
 import java.util.stream.LongStream;
 import kestrel.platform.Disk;
 import kestrel.protocol.Asset;
@@ -198,7 +198,8 @@ class PayoutFilesTest {
         return (Disk) Proxy.newProxyInstance(
                 Disk.class.getClassLoader(),
                 new Class<?>[] {Disk.class},
-                (_, method, arguments) -> method.getName().equals(name) ? instead.get() : method.invoke(disk, arguments));
+                (_, method, arguments) ->
+                        method.getName().equals(name) ? instead.get() : method.invoke(disk, arguments));
     }
 
     /** Makes a log of so many records in place "a", without a sync for each. */

@@ -33,7 +33,8 @@ class WitnessPlaceTest {
     @Test
     void aCopyOfTheDefaultWitnessIsLostEvenInTheOriginalsInode() throws IOException {
         Path witness = files.resolve("venue-witness");
-        String name = Files.readString(venue.path().resolve("credentials/local-witness")).strip();
+        String name = Files.readString(venue.path().resolve("credentials/local-witness"))
+                .strip();
         assertThat(WitnessPlace.open(venue, name).list("")).isNotEmpty();
         WitnessPlace.of(witness, List.of()).probe(venue);
 
@@ -45,13 +46,15 @@ class WitnessPlaceTest {
         }
 
         assertThatThrownBy(() -> WitnessPlace.open(venue, name)).hasMessageContaining("is a copy");
-        assertThatThrownBy(() -> WitnessPlace.of(witness, List.of()).probe(venue)).hasMessageContaining("is a copy");
+        assertThatThrownBy(() -> WitnessPlace.of(witness, List.of()).probe(venue))
+                .hasMessageContaining("is a copy");
     }
 
     @Test
     @EnabledOnOs(OS.LINUX)
     void memoryIsNoWitness() {
-        assertThatThrownBy(() -> WitnessPlace.of(Path.of("/dev/shm/kestrel-witness"), List.of()).probe(venue))
+        assertThatThrownBy(() -> WitnessPlace.of(Path.of("/dev/shm/kestrel-witness"), List.of())
+                        .probe(venue))
                 .hasMessageContaining("is in memory");
     }
 
@@ -73,7 +76,8 @@ class WitnessPlaceTest {
         }
 
         assertThat(WitnessKeys.files(venue)).containsExactly(venue.credentialFile("witness"));
-        assertThat(WitnessPlace.of(venue.credentialFile("witness"), List.of()).name()).endsWith("third");
+        assertThat(WitnessPlace.of(venue.credentialFile("witness"), List.of()).name())
+                .endsWith("third");
         for (String prefix : prefixes) {
             assertThat(((BucketDisk) WitnessPlace.open(venue, bucket(prefix).toString())).spec())
                     .isEqualTo(bucket(prefix));
@@ -89,7 +93,8 @@ class WitnessPlaceTest {
             Files.delete(named);
 
             assertThat(OldArchives.post(venue)).isTrue();
-            assertThat(new BucketDisk(server.spec("old"), new FolderDisk(files)).list("ended")).hasSize(1);
+            assertThat(new BucketDisk(server.spec("old"), new FolderDisk(files)).list("ended"))
+                    .hasSize(1);
         }
     }
 

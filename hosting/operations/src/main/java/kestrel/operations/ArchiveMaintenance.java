@@ -1,16 +1,14 @@
 package kestrel.operations;
 
-import kestrel.cluster.CommandException;
-import java.nio.file.StandardOpenOption;
-import java.nio.file.Path;
-import java.nio.file.Files;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.Collections;
 import java.util.List;
-import java.util.Objects;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
@@ -18,6 +16,7 @@ import java.util.function.Supplier;
 import kestrel.cluster.ArchivePlace;
 import kestrel.cluster.Cluster;
 import kestrel.cluster.ClusterFolder;
+import kestrel.cluster.CommandException;
 import kestrel.cluster.DrillMark;
 import kestrel.cluster.RestoredArchiveDisk;
 import kestrel.pipeline.health.Vital;
@@ -25,7 +24,6 @@ import kestrel.pipeline.health.Vitals;
 import kestrel.pipeline.spec.ServiceNames;
 import kestrel.pipeline.spec.Setting;
 import kestrel.platform.Disk;
-import org.jspecify.annotations.Nullable;
 
 /**
  * A process's slow errands in the archive, on a thread of their own. It copies what a restored venue inherits and, where the process
@@ -169,7 +167,8 @@ public final class ArchiveMaintenance {
     static Instant wantedSince(Path cluster) {
         Path mark = cluster.resolve("run").resolve("first-backup-wanted");
         try {
-            Files.newOutputStream(mark, StandardOpenOption.CREATE, StandardOpenOption.APPEND).close();
+            Files.newOutputStream(mark, StandardOpenOption.CREATE, StandardOpenOption.APPEND)
+                    .close();
             return Files.getLastModifiedTime(mark).toInstant();
         } catch (IOException e) {
             throw CommandException.cannot("write", mark, e);

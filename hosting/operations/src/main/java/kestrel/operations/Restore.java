@@ -164,7 +164,9 @@ public final class Restore {
             return ". Those are kept, since they rest on nothing that it lacks";
         }
         Instant kept = Manifest.timeOf(keptStamp);
-        return (kept.isAfter(Manifest.timeOf(shorterStamp)) ? ". Those up to " + kept + " are kept, and the rest" : ". Those")
+        return (kept.isAfter(Manifest.timeOf(shorterStamp))
+                        ? ". Those up to " + kept + " are kept, and the rest"
+                        : ". Those")
                 + " are left out, since they may rest on what it lacks";
     }
 

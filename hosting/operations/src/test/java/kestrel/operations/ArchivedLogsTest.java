@@ -1,6 +1,5 @@
 package kestrel.operations;
 
-import kestrel.protocol.Stamp;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -27,6 +26,7 @@ import kestrel.pipeline.spec.Tuning;
 import kestrel.platform.Disk;
 import kestrel.protocol.Decoder;
 import kestrel.protocol.History;
+import kestrel.protocol.Stamp;
 import kestrel.replication.BatchWriter;
 import kestrel.runtime.FolderDisk;
 import org.junit.jupiter.api.Test;

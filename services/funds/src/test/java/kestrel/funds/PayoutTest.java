@@ -1,7 +1,5 @@
 package kestrel.funds;
 
-import kestrel.protocol.operate.SetFrozen;
-import kestrel.protocol.Asset;
 import static kestrel.funds.FakeVenue.BTC_USD;
 import static kestrel.funds.FakeVenue.USD;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -11,6 +9,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
+import kestrel.protocol.Asset;
 import kestrel.protocol.History;
 import kestrel.protocol.Key;
 import kestrel.protocol.Listing;
@@ -25,6 +24,7 @@ import kestrel.protocol.operate.ClaimWitness;
 import kestrel.protocol.operate.IssueKey;
 import kestrel.protocol.operate.Operation;
 import kestrel.protocol.operate.RetireBatch.Digest;
+import kestrel.protocol.operate.SetFrozen;
 import kestrel.protocol.operate.SetHalted;
 import kestrel.protocol.operate.SetPairState;
 import kestrel.protocol.operate.SetWitness;
@@ -451,7 +451,8 @@ class PayoutTest {
     @Test
     void aVenueThatIsBroughtBackKnowsWhichLaterHistoryIsOver() {
         Site old = new Site().witnessed();
-        assertThat(new Site().witnessed().restoredAs(7).operate(new SetHalted(false))).isEmpty();
+        assertThat(new Site().witnessed().restoredAs(7).operate(new SetHalted(false)))
+                .isEmpty();
         old.passMillis(1100);
 
         assertThat(old.operate(new ClaimWitness(7))).isEmpty();
@@ -472,8 +473,10 @@ class PayoutTest {
     void theRetryOfAPayoutIsRepeatedAlthoughItsAssetHasAnotherId() {
         Site restored = new Site().witnessed().restoredAs(7);
         Asset here = restored.current().listing().assets().get(USD);
-        Payout.Source source = new Payout.Source(new Asset(9, here.name(), here.decimals()), "w", Digest.of("hash with id 9"), "bank");
-        witness.append(PLACE, new Paid(0, List.of(new Payout(new TransferId(0, 0, 4), ANN, 600, 0, source)), List.of()));
+        Payout.Source source =
+                new Payout.Source(new Asset(9, here.name(), here.decimals()), "w", Digest.of("hash with id 9"), "bank");
+        witness.append(
+                PLACE, new Paid(0, List.of(new Payout(new TransferId(0, 0, 4), ANN, 600, 0, source)), List.of()));
         assertThat(restored.operate(new SetHalted(false))).isEmpty();
         restored.rebook();
 

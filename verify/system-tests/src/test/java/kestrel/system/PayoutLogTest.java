@@ -1,26 +1,26 @@
 package kestrel.system;
 
-import java.nio.file.StandardWatchEventKinds;
-import java.nio.file.WatchService;
-import kestrel.protocol.operate.SetWitness;
-import kestrel.cli.operate.PendingAction;
-import kestrel.cluster.Credential;
-import java.net.http.HttpResponse;
-import java.net.http.HttpRequest;
-import java.net.http.HttpClient;
-import java.net.URI;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardWatchEventKinds;
+import java.nio.file.WatchService;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import kestrel.cli.Invocation;
+import kestrel.cli.operate.PendingAction;
 import kestrel.cluster.ClusterFolder;
 import kestrel.cluster.ClusterPlan;
+import kestrel.cluster.Credential;
+import kestrel.protocol.operate.SetWitness;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -119,7 +119,8 @@ class PayoutLogTest {
 
             moveAsIfInterrupted(real, files.resolve("wrong"));
             real.succeed("venue witness " + files.resolve("shared"));
-            assertThat(real.succeed("venue show")).contains(files.resolve("shared").toString());
+            assertThat(real.succeed("venue show"))
+                    .contains(files.resolve("shared").toString());
             ClusterFolder.deleteTree(files.resolve("real-witness"));
             withdraw(real, "shared").output();
             real.succeed("pack 127.0.0.1", packed);
@@ -153,11 +154,16 @@ class PayoutLogTest {
                 restored.succeed("audit");
                 assertThat(paidBy(restored)).isEmpty();
 
-                String history = restored.succeed("venue show").lines().toList().getLast().split(",", -1)[1];
+                String history = restored.succeed("venue show")
+                        .lines()
+                        .toList()
+                        .getLast()
+                        .split(",", -1)[1];
                 old.succeed("venue open --supersede=" + history);
                 withdraw(old, "back").output();
                 assertThat(statusOfFeed(old, "history=" + history)).isEqualTo(410);
-                assertThat(statusOfFeed(old, "history=" + (Long.parseLong(history) + 1))).isEqualTo(503);
+                assertThat(statusOfFeed(old, "history=" + (Long.parseLong(history) + 1)))
+                        .isEqualTo(503);
                 assertThat(paidBy(old)).containsExactly("back");
                 old.handle.processes().killAllForGood();
 

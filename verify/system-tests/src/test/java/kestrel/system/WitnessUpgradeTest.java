@@ -1,17 +1,17 @@
 package kestrel.system;
 
-import kestrel.protocol.Rulebook;
-import kestrel.cluster.FolderVersion;
-import kestrel.cluster.legacy.OneStopUpgrade;
-import kestrel.cli.operate.UpgradeWitness;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import kestrel.cli.Invocation;
+import kestrel.cli.operate.UpgradeWitness;
 import kestrel.cluster.ClusterFolder;
 import kestrel.cluster.ClusterPlan;
+import kestrel.cluster.FolderVersion;
+import kestrel.cluster.legacy.OneStopUpgrade;
+import kestrel.protocol.Rulebook;
 import org.junit.jupiter.api.Test;
 
 /** How a real venue of release 0.6.0, which has no witness, comes by one. */

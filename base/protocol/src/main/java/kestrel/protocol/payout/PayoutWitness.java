@@ -56,7 +56,9 @@ public record PayoutWitness(
     }
 
     public PayoutWitness withAddress(String named, String address) {
-        List<NewAddress> all = Stream.concat(newAddresses.stream().filter(each -> !each.place.equals(named)), Stream.of(new NewAddress(named, address)))
+        List<NewAddress> all = Stream.concat(
+                        newAddresses.stream().filter(each -> !each.place.equals(named)),
+                        Stream.of(new NewAddress(named, address)))
                 .filter(each -> !each.place.equals(each.address))
                 .toList();
         return new PayoutWitness(address, firstPlace, firstHash, epoch, drill, laterClaimant, all);
@@ -65,7 +67,8 @@ public record PayoutWitness(
     public Encoder write(Encoder out) {
         out.text(place).text(firstPlace).i64(firstHash).varint(epoch).flag(drill);
         if (laterClaimant != 0 || !newAddresses.isEmpty()) {
-            out.varint(laterClaimant).list(newAddresses, (each, to) -> to.text(each.place).text(each.address));
+            out.varint(laterClaimant)
+                    .list(newAddresses, (each, to) -> to.text(each.place).text(each.address));
         }
         return out;
     }

@@ -1,7 +1,7 @@
 package kestrel.replication.payout;
 
-import java.util.HashMap;
 import java.util.ArrayDeque;
+import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;

@@ -1,13 +1,13 @@
 package kestrel.funds.payouts;
 
-import kestrel.protocol.payout.Payout;
-import kestrel.protocol.funds.Call.Transfers.Row;
 import static kestrel.state.RecordTable.NONE;
 
 import kestrel.protocol.Reason;
 import kestrel.protocol.Rulebook;
+import kestrel.protocol.funds.Call.Transfers.Row;
 import kestrel.protocol.operate.RetireBatch.Digest;
 import kestrel.protocol.payout.FailedRow;
+import kestrel.protocol.payout.Payout;
 import kestrel.state.Memory;
 import kestrel.state.RecordTable;
 import org.jspecify.annotations.Nullable;
@@ -66,7 +66,8 @@ public final class EarlierAnswers {
     public boolean wasPaidOtherwise(Digest reference, long number, Row row) {
         int slot = paidRows.find(reference.high(), reference.low() + number);
         return slot != NONE
-                && !row.equals(new Row(paidRows.get(slot, ACCOUNT), (int) paidRows.get(slot, ASSET), paidRows.get(slot, UNITS)));
+                && !row.equals(new Row(
+                        paidRows.get(slot, ACCOUNT), (int) paidRows.get(slot, ASSET), paidRows.get(slot, UNITS)));
     }
 
     /** For a payout that is booked again, in the asset that has this id here. */

@@ -1,6 +1,5 @@
 package kestrel.funds.payouts;
 
-import kestrel.protocol.Rulebook;
 import java.util.Objects;
 import java.util.function.Consumer;
 import kestrel.funds.FundsState;
@@ -8,6 +7,7 @@ import kestrel.funds.Waiters;
 import kestrel.funds.changes.Recorder;
 import kestrel.protocol.Encoder;
 import kestrel.protocol.Reason;
+import kestrel.protocol.Rulebook;
 import kestrel.protocol.Venue;
 import kestrel.protocol.operate.SetHalted;
 import kestrel.protocol.payout.Payout;
@@ -236,7 +236,8 @@ public final class PayoutRecorder {
                 .at(
                         payouts.cursor().place(),
                         holds ? payouts.lastClaim().epoch() : venue.witness().epoch());
-        if (payouts.lastClaim().history() > venue.listing().history() && venue.rulebook().includes(Rulebook.V0_8)) {
+        if (payouts.lastClaim().history() > venue.listing().history()
+                && venue.rulebook().includes(Rulebook.V0_8)) {
             witness = witness.claimedBy(payouts.lastClaim().history());
         }
         if (venue.owesFence() == holds || !witness.equals(venue.witness())) {

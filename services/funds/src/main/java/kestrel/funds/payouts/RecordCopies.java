@@ -1,7 +1,7 @@
 package kestrel.funds.payouts;
 
-import kestrel.protocol.Bytes;
 import java.util.Arrays;
+import kestrel.protocol.Bytes;
 import kestrel.protocol.Rulebook;
 import kestrel.protocol.payout.PayoutRecord;
 import kestrel.state.LongArray;

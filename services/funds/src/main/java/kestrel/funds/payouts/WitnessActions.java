@@ -1,10 +1,10 @@
 package kestrel.funds.payouts;
 
-import kestrel.protocol.Rulebook;
 import java.util.List;
 import java.util.Objects;
 import kestrel.funds.FundsState;
 import kestrel.funds.Waiters;
+import kestrel.protocol.Rulebook;
 import kestrel.protocol.Venue;
 import kestrel.protocol.operate.ClaimWitness;
 import kestrel.protocol.operate.Declined;
@@ -161,7 +161,8 @@ public final class WitnessActions {
     }
 
     private void send(Operation action, PayoutCursor from, PayoutRecord.@Nullable Content append) {
-        recorder.send(new WitnessRequest(from, append), report -> outcome = new Outcome(action, from, report, clock.now()));
+        recorder.send(
+                new WitnessRequest(from, append), report -> outcome = new Outcome(action, from, report, clock.now()));
     }
 
     /** Takes the report of the action's last errand, if there is one, and declines the action if that failed. */

@@ -1,6 +1,5 @@
 package kestrel.funds.transfers;
 
-import java.util.stream.LongStream;
 import static kestrel.state.RecordTable.NONE;
 
 import java.util.ArrayDeque;
@@ -11,6 +10,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
+import java.util.stream.LongStream;
 import kestrel.funds.Caller;
 import kestrel.funds.FundsState;
 import kestrel.funds.Outbox;
@@ -398,7 +398,9 @@ public final class TransferRequests {
         private boolean differsOnlyInAssetIds() {
             EarlierAnswers earlier = state.payouts.earlier;
             return earlier.has(id, EarlierAnswers.Mark.ASSET_HAS_NEW_ID)
-                    && LongStream.range(call.firstRow(), call.firstRow() + call.rows().size())
+                    && LongStream.range(
+                                    call.firstRow(),
+                                    call.firstRow() + call.rows().size())
                             .noneMatch(row -> earlier.wasPaidOtherwise(id, row, rowAt(row)));
         }
 

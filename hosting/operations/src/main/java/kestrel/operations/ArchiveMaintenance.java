@@ -1,11 +1,14 @@
 package kestrel.operations;
 
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.Collections;
 import java.util.List;
-import java.util.Objects;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
@@ -13,6 +16,7 @@ import java.util.function.Supplier;
 import kestrel.cluster.ArchivePlace;
 import kestrel.cluster.Cluster;
 import kestrel.cluster.ClusterFolder;
+import kestrel.cluster.CommandException;
 import kestrel.cluster.DrillMark;
 import kestrel.cluster.RestoredArchiveDisk;
 import kestrel.pipeline.health.Vital;
@@ -20,7 +24,6 @@ import kestrel.pipeline.health.Vitals;
 import kestrel.pipeline.spec.ServiceNames;
 import kestrel.pipeline.spec.Setting;
 import kestrel.platform.Disk;
-import org.jspecify.annotations.Nullable;
 
 /**
  * A process's slow errands in the archive, on a thread of their own. It copies what a restored venue inherits and, where the process
@@ -38,9 +41,6 @@ public final class ArchiveMaintenance {
     private final Duration pause;
     /** When the archive's latest backup was begun. The epoch while none is known, so that it shows as overdue. */
     private volatile Instant backedUp = Instant.EPOCH;
-
-    /** Since when the archive could have had a first backup. */
-    private @Nullable Instant wantedSince;
 
     private String problem = "";
 
@@ -158,10 +158,21 @@ public final class ArchiveMaintenance {
         }
         // A test cluster's first backup waits an interval, so that none falls into a short benchmark.
         if (isFirstSite && folder.file().test() && backedUp.equals(Instant.EPOCH)) {
-            wantedSince = Objects.requireNonNullElseGet(wantedSince, Instant::now);
-            return wantedSince.plus(interval);
+            return wantedSince(folder.path()).plus(interval);
         }
         return backedUp.plus(interval);
+    }
+
+    /** Since when the archive could have had a first backup. It is a file's date, so that a restart does not begin the wait anew. */
+    static Instant wantedSince(Path cluster) {
+        Path mark = cluster.resolve("run").resolve("first-backup-wanted");
+        try {
+            Files.newOutputStream(mark, StandardOpenOption.CREATE, StandardOpenOption.APPEND)
+                    .close();
+            return Files.getLastModifiedTime(mark).toInstant();
+        } catch (IOException e) {
+            throw CommandException.cannot("write", mark, e);
+        }
     }
 
     /** Storage may be mounted as late as the first trade, and would hide what was written before. */

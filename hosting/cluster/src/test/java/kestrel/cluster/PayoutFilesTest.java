@@ -151,6 +151,15 @@ class PayoutFilesTest {
     }
 
     @Test
+    void aMoveIsFollowedAlthoughItsRecordWasLostAndWasItsPlacesLast() throws IOException {
+        PayoutCursor start = begin("a");
+        run(start, new Moved("b"));
+        lose(2, 2);
+
+        assertThat(contents(run(start, new Claim(7, 2)))).containsExactly(new Moved("b"));
+    }
+
+    @Test
     void whatCameBeforeAMoveIsNoHole() {
         PayoutCursor start = begin("a");
         PayoutCursor moved = end(start, run(start, new Moved("b")));

@@ -484,6 +484,19 @@ class PayoutTest {
         assertThat(restored.pay("w", OUT)).isEqualTo(done(1, 1, 2));
     }
 
+    @Test
+    void aBatchOfWhichNothingWasPaidHereKeepsItsContentsThroughARestore() {
+        Site old = new Site().witnessed();
+        Site restored = new Site().witnessed().restoredAs(7);
+        Row tooMuch = new Row(ANN, USD, -5000);
+        old.pay("w", tooMuch);
+        assertThat(restored.operate(new SetHalted(false))).isEmpty();
+
+        assertThat(restored.client.ask(new Call.Transfers(1, "w", "other", 0, List.of(tooMuch, OUT))))
+                .isEqualTo(refused(Reason.BATCH_MISMATCH));
+        assertThat(restored.pay("w", tooMuch)).isEqualTo(failed(1, 2, Reason.INSUFFICIENT_FUNDS));
+    }
+
     private static Reply failed(int repeated, long epoch, Reason reason) {
         return new Reply.Transferred(
                 1, 1, repeated, List.of(new Reply.Transferred.Failure(0, reason)), epoch, false, false);

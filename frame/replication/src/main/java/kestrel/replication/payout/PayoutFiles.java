@@ -86,6 +86,9 @@ public final class PayoutFiles {
                     anchor(ours, open(to, draftId));
                 }
                 if (files.create(ours)) {
+                    if (append instanceof Moved) {
+                        keepSpare(files, ours);
+                    }
                     records.add(ours);
                     return new Report(records, true);
                 }
@@ -98,6 +101,7 @@ public final class PayoutFiles {
             files.syncName(number);
             records.add(next);
             if (next.content() instanceof Moved) {
+                keepSpare(files, next);
                 // The next errand starts in the new place, and so makes sure of that first.
                 break;
             }
@@ -106,6 +110,15 @@ public final class PayoutFiles {
             cursor = cursor.after(next);
         }
         return new Report(records, false);
+    }
+
+    /** Each reader tries, since the writer may have stopped first. The move holds without it, as in an old place that is read-only. */
+    private static void keepSpare(RecordFiles files, PayoutRecord move) {
+        try {
+            files.keepSpare(move);
+        } catch (UncheckedIOException _) {
+            // The next reader tries again.
+        }
     }
 
     private static OptionalLong laterThan(long number, RecordFiles files, WitnessRequest errand) {

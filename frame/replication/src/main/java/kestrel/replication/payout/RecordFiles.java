@@ -6,10 +6,10 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.Map;
-import java.util.NavigableSet;
+import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.OptionalLong;
-import java.util.TreeSet;
+import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import java.util.regex.Pattern;
 import java.util.stream.LongStream;
@@ -27,14 +27,17 @@ final class RecordFiles {
     static final int MAX_RECORD_BYTES = 256 * 1024;
     private static final int RECORDS_PER_FOLDER = 1000;
     private static final String SUFFIX = ".record";
+    /** Of a move's second copy. A move is its place's last record, so no later one would show that it had been lost. */
+    private static final String SPARE_SUFFIX = ".moved";
+
     private static final Pattern FOLDER = Pattern.compile("\\d{1,15}");
-    private static final Pattern RECORD = Pattern.compile("\\d{1,18}\\" + SUFFIX);
+    private static final Pattern RECORD = Pattern.compile("\\d{1,18}(\\" + SUFFIX + "|\\" + SPARE_SUFFIX + ")");
 
     final String place;
     private final Disk disk;
     private final String root;
     private final String draftName;
-    private final Map<Long, NavigableSet<Long>> listings = new HashMap<>();
+    private final Map<Long, NavigableMap<Long, String>> listings = new HashMap<>();
 
     RecordFiles(Disk disk, String place, String root, long draftId) {
         this.disk = disk;
@@ -52,15 +55,16 @@ final class RecordFiles {
     }
 
     boolean has(long number) {
-        return numbersIn(number / RECORDS_PER_FOLDER).contains(number);
+        return numbersIn(number / RECORDS_PER_FOLDER).containsKey(number);
     }
 
     @Nullable
     PayoutRecord find(long number) {
-        if (!has(number)) {
+        String name = numbersIn(number / RECORDS_PER_FOLDER).get(number);
+        if (name == null) {
             return null;
         }
-        try (DiskFile file = disk.open(pathOf(number))) {
+        try (DiskFile file = disk.open(folderOf(number) + "/" + name)) {
             byte[] bytes = new byte[(int) Math.min(file.size(), MAX_RECORD_BYTES)];
             return PayoutRecord.read(Arrays.copyOf(bytes, file.read(0, bytes, 0, bytes.length)));
         } catch (MalformedException e) {
@@ -104,6 +108,12 @@ final class RecordFiles {
         return store(record, () -> disk.renameIfAbsent(draftOf(record), pathOf(record.number())));
     }
 
+    /** For a move that this place has. */
+    void keepSpare(PayoutRecord move) {
+        String spare = folderOf(move.number()) + "/" + move.number() + SPARE_SUFFIX;
+        var _ = store(move, () -> disk.renameIfAbsent(draftOf(move), spare));
+    }
+
     void replace(PayoutRecord record) {
         var _ = store(record, () -> {
             disk.rename(draftOf(record), pathOf(record.number()));
@@ -120,7 +130,7 @@ final class RecordFiles {
     }
 
     private OptionalLong next(long number, LongStream folders) {
-        return folders.mapToObj(folder -> numbersIn(folder).higher(number))
+        return folders.mapToObj(folder -> numbersIn(folder).higherKey(number))
                 .filter(Objects::nonNull)
                 .mapToLong(Long::longValue)
                 .findFirst();
@@ -142,18 +152,20 @@ final class RecordFiles {
         }
         syncName(record.number());
         if (isStored && listings.containsKey(record.number() / RECORDS_PER_FOLDER)) {
-            numbersIn(record.number() / RECORDS_PER_FOLDER).add(record.number());
+            numbersIn(record.number() / RECORDS_PER_FOLDER).put(record.number(), record.number() + SUFFIX);
         }
         return isStored;
     }
 
-    private NavigableSet<Long> numbersIn(long folder) {
-        return listings.computeIfAbsent(
-                folder,
-                _ -> new TreeSet<>(disk.listAfresh(root + "/" + folder).stream()
-                        .filter(RECORD.asMatchPredicate())
-                        .map(name -> Long.valueOf(name.substring(0, name.length() - SUFFIX.length())))
-                        .toList()));
+    /** With the name of a file for each. A record's own sorts after its spare, and so is the one that is kept. */
+    private NavigableMap<Long, String> numbersIn(long folder) {
+        return listings.computeIfAbsent(folder, _ -> {
+            NavigableMap<Long, String> names = new TreeMap<>();
+            disk.listAfresh(root + "/" + folder).stream()
+                    .filter(RECORD.asMatchPredicate())
+                    .forEach(name -> names.put(Long.valueOf(name.substring(0, name.indexOf('.'))), name));
+            return names;
+        });
     }
 
     private String draftOf(PayoutRecord record) {

@@ -26,7 +26,9 @@ public final class EarlierAnswers {
         /** An operator has booked it by hand, since custody had paid it and no witness had it. */
         ONLY_BOOKED,
         /** It paid an asset that has another id here, so the same rows now have another hash. */
-        ASSET_HAS_NEW_ID
+        ASSET_HAS_NEW_ID,
+        /** It paid an asset that was not listed here under that id when the payout was read. */
+        ASSET_WAS_UNKNOWN
     }
 
     private static final int ACCOUNT = 0;
@@ -34,6 +36,8 @@ public final class EarlierAnswers {
     private static final int ASSET = 1;
     private static final int UNITS = 2;
     private static final int MARKS = 0;
+    /** Zero if they are not known. */
+    private static final int CONTENTS = 1;
 
     private final RecordTable failures;
     private final RecordTable paidRows;
@@ -42,7 +46,7 @@ public final class EarlierAnswers {
     EarlierAnswers(Memory memory) {
         failures = memory.addedIn(Rulebook.V0_8).newTable(REASON + 1);
         paidRows = memory.addedIn(Rulebook.V0_8).newTable(UNITS + 1);
-        batches = memory.addedIn(Rulebook.V0_8).newTable(MARKS + 1);
+        batches = memory.addedIn(Rulebook.V0_8).newTable(CONTENTS + 1);
     }
 
     public @Nullable Reason failure(Digest reference, long row, long account) {
@@ -60,6 +64,19 @@ public final class EarlierAnswers {
     public void mark(Digest reference, Mark mark) {
         int slot = batches.findOrInsert(reference.high(), reference.low());
         batches.set(slot, MARKS, batches.get(slot, MARKS) | bit(mark));
+    }
+
+    /** Whether another history has used the reference, in any partition, for a batch with other contents. */
+    public boolean hadOtherContents(Digest reference, Digest contents) {
+        int slot = batches.find(reference.high(), reference.low());
+        return slot != NONE
+                && batches.get(slot, CONTENTS) != 0
+                && batches.get(slot, CONTENTS) != contents.high()
+                && !has(reference, Mark.ASSET_WAS_UNKNOWN);
+    }
+
+    void noteContents(Digest reference, long contents) {
+        batches.set(batches.findOrInsert(reference.high(), reference.low()), CONTENTS, contents);
     }
 
     /** Whether the row with that number was paid, and is not the given one. */

@@ -1,5 +1,6 @@
 package kestrel.funds.payouts;
 
+import kestrel.protocol.Asset;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
@@ -61,6 +62,7 @@ public final class PayoutState {
     // From the venue.
     private long history;
     private boolean hasWitness;
+    private List<Asset> assets = List.of();
 
     public PayoutState(Memory memory, Rules rules) {
         this.memory = memory;
@@ -134,6 +136,7 @@ public final class PayoutState {
     public void setVenue(Venue venue) {
         history = venue.listing().history();
         hasWitness = venue.witness().exists();
+        assets = venue.listing().assets();
     }
 
     public void follow(@Nullable Venue before, Venue next) {
@@ -206,6 +209,9 @@ public final class PayoutState {
 
     private void readFailures(Paid paid, List<Payout> lacked, LongPredicate owns) {
         List<FailedRow> failures = paid.failures();
+        if (paid.history() != history) {
+            noteContents(paid.payouts(), failures == null ? List.of() : failures);
+        }
         if (failures == null) {
             if (paid.history() != history) {
                 // Whichever partition paid, the batch's rows in this one may have failed.
@@ -220,6 +226,18 @@ public final class PayoutState {
             }
             unrecordedFailures.remove(failed);
         }
+    }
+
+    /** Of other partitions' rows too, since the partitions take turns, and the first must find a reused reference. */
+    private void noteContents(List<Payout> payouts, List<FailedRow> failures) {
+        failures.forEach(failed -> earlier.noteContents(failed.reference(), failed.contents()));
+        payouts.stream().map(Payout::source).distinct().forEach(source -> {
+            Digest reference = Digest.of(source.reference());
+            earlier.noteContents(reference, source.contents().high());
+            if (!assets.contains(source.asset())) {
+                earlier.mark(reference, Mark.ASSET_WAS_UNKNOWN);
+            }
+        });
     }
 
     private void markBatches(List<Payout> payouts, Mark mark) {

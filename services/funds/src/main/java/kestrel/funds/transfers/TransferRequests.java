@@ -230,7 +230,8 @@ public final class TransferRequests {
                 return new Reply.Failed(
                         call.callId(), payouts.isSuperseded() ? Reason.SUPERSEDED : Reason.AWAITS_REBOOKING);
             }
-            Reason failure = batch == NONE ? start() : null;
+            // Also after the start, since the witness may have been read only while the first row waited.
+            Reason failure = batch == NONE ? start() : reusesUndoneId() ? Reason.BATCH_MISMATCH : null;
             if (failure != null) {
                 return new Reply.Failed(call.callId(), failure);
             }
@@ -360,7 +361,7 @@ public final class TransferRequests {
                 return refusal != null ? refusal : Reason.RESULTS_PENDING;
             }
             batch = state.batches.find(id);
-            if (batch != NONE && !state.batches.matches(batch, call.contentHash())) {
+            if ((batch != NONE && !state.batches.matches(batch, call.contentHash())) || reusesUndoneId()) {
                 return Reason.BATCH_MISMATCH;
             }
             if (state.batches.nextRow(batch) == TransferBatches.FORGOTTEN) {
@@ -392,6 +393,12 @@ public final class TransferRequests {
                 batch = recorder.startChunk(call.batchId(), call.contentHash(), keyId);
             }
             return refusal;
+        }
+
+        /** A batch that has been decided in this log keeps its answers, whatever another history did with its id. */
+        private boolean reusesUndoneId() {
+            return state.batches.nextRow(batch) == 0
+                    && state.payouts.earlier.hadOtherContents(id, Digest.of(call.contentHash()));
         }
 
         /** A batch's hash covers its assets' ids, and an asset that is listed again after a restore may get another. */

@@ -62,6 +62,11 @@ public interface Leadership {
      */
     boolean work(long nowNanos);
 
+    /** Whether it has yet to cancel what a forced promotion must. That can be so only from its start. */
+    default boolean isTakingOver() {
+        return false;
+    }
+
     /** For a restored log: forgets every session, so that no client takes the venue for the one that it knew. */
     void endSessions();
 

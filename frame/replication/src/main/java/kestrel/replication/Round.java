@@ -78,6 +78,7 @@ final class Round {
 
     // What came of it.
     boolean leftWork;
+    boolean isTakingOver;
 
     @Nullable
     WitnessRequest witnessErrand;

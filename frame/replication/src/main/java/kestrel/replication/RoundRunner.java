@@ -119,6 +119,7 @@ final class RoundRunner implements LeaderContext {
             leadership.onOrdered();
         }
         round.leftWork = round.works && leadership.work(round.nowNanos);
+        round.isTakingOver = leadership.isTakingOver();
         round.fruitlessBytes = round.works ? batch.body.size() - batch.sliceBytes() - fruitlessBefore : 0;
         if (round.stamp != Round.NO_SEAL) {
             seal();
@@ -169,6 +170,11 @@ final class RoundRunner implements LeaderContext {
     @Override
     public void requestSeal() {
         sealRequested = true;
+    }
+
+    /** Only while no round runs. */
+    boolean isTakingOver() {
+        return leadership.isTakingOver();
     }
 
     @Override

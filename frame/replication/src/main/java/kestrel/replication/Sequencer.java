@@ -115,6 +115,9 @@ final class Sequencer implements LogAuthor, QuotaScheduler.Rounds {
                 group.host::countDenial,
                 group.host.tuning().get(Setting.DISK_BUDGET_BYTES),
                 describe(new Round()));
+        if (runner.isTakingOver()) {
+            echo.holdForTakeover();
+        }
         boolean wasSilent = clock.micros() - Stamp.micros(log.lastStamp()) > 1000 * OverdueBatches.AWAY_MILLIS / 2;
         order.catchUp(
                 wasSilent ? seals.stampFloor() + 1 : 0, group.host.platform().nanos());
@@ -211,7 +214,9 @@ final class Sequencer implements LogAuthor, QuotaScheduler.Rounds {
         replies.release(log.commit(), lastingEnd);
         courier.step(log.commit(), lastingEnd, nowNanos);
         order.step(group.term(), log.commit());
-        echo.step(Objects.requireNonNull(state.venue()).version(), log.log.end(), log.commit());
+        if (!echo.awaitsTakeover(order.orderedUpTo(log.commit()))) {
+            echo.step(Objects.requireNonNull(state.venue()).version(), log.log.end(), log.commit());
+        }
     }
 
     /** How much of this log would outlast a promotion or a restore. Both end where the order log does, if there is one. */
@@ -439,6 +444,9 @@ final class Sequencer implements LogAuthor, QuotaScheduler.Rounds {
         state.reach(log.log.end(), log.log.endChain(), sealed.stamp, epoch, sealed.venue);
         replies.hold(sealed.replies, log.log.end());
         courier.onSealed(log.log.end(), sealed.recordedCount);
+        if (!sealed.isTakingOver) {
+            echo.onSealedWithoutTakeover(log.log.end());
+        }
     }
 
     /** Seals a change of venue at once, because it is announced when its batch has committed. */

@@ -16,9 +16,25 @@ final class VenueEcho {
     private long sent = -1;
     private long sentInTenure;
 
+    /** Where this leader's cancels after a forced promotion end in the log. The venue may open at the echo, so that must follow them. */
+    private long takeoverEnd;
+
     VenueEcho(int partition, Leaders leaders) {
         this.partition = partition;
         this.leaders = leaders;
+    }
+
+    void holdForTakeover() {
+        takeoverEnd = Long.MAX_VALUE;
+    }
+
+    /** For each batch that leaves no cancels of a takeover to be made. */
+    void onSealedWithoutTakeover(long end) {
+        takeoverEnd = Math.min(takeoverEnd, end);
+    }
+
+    boolean awaitsTakeover(long orderedEnd) {
+        return orderedEnd < takeoverEnd;
     }
 
     /** The log has that version within its present end. */

@@ -147,7 +147,7 @@ final class FundsLeader implements Leadership {
         readQueues = new ReadQueues(state, context, outbox, waiters);
         reads = new BalanceReads(state, outbox, barriers, waiters, readQueues);
         timers = new DisconnectTimers(state, context, recorder, outbox, removals, queues, sessions, waiters);
-        takeover = new Takeover(state, removals, timers, waiters);
+        takeover = new Takeover(state, context, removals, timers, waiters);
         sessionStores = new SessionStoreCalls(state, context, recorder, capacity);
         accounts = new AccountCalls(state, context, outbox, barriers, waiters, readQueues, finder, timers);
         transfers = new TransferRequests(
@@ -394,6 +394,11 @@ final class FundsLeader implements Leadership {
     @Override
     public void endSessions() {
         sessions.evictAll();
+    }
+
+    @Override
+    public boolean isTakingOver() {
+        return takeover.isPending();
     }
 
     @Override

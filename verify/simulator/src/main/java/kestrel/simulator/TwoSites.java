@@ -61,7 +61,7 @@ public final class TwoSites {
     private final RandomGenerator random;
     final Duration lease;
     final Sites pair;
-    private final Pair market;
+    final Pair market;
     final SimSite first;
     final SimSite standby;
     final SiteStorm storm;

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.function.Consumer;
 import kestrel.pipeline.spec.ClusterSpec;
 import kestrel.protocol.Sites.Stage;
+import kestrel.protocol.operate.SetHalted;
 import kestrel.replication.site.SiteRequest;
 import kestrel.replication.site.SiteRequest.Kind;
 import kestrel.replication.site.SiteStatus;
@@ -58,6 +59,28 @@ class PartitionedStandbyTest {
 
             long due = end(members.getFirst());
             sites.await("the member to follow", () -> emptied.isLive() && end(emptied) > due);
+        });
+    }
+
+    /** The story's end requires that the venue is still halted, and that its quote and its guarded order are gone once it opens. */
+    @Test
+    void aSeizedVenueDoesNotOpenBeforeEveryPartitionHasCancelledItsQuotes() {
+        play(sites -> {
+            sites.storm.loseFirstSite();
+            sites.world.after(
+                    sites.lease.toNanos() / 2,
+                    () -> sites.standby.members().stream()
+                            .filter(member -> member.process.partition() == 1)
+                            .forEach(member -> member.stop(false, Duration.ofSeconds(20))));
+            sites.insist(sites.standby, Kind.SEIZE, sites::isPromoted);
+
+            SiteClient operator = new SiteClient(sites.world, sites.market, sites.standby.gateways(), 3);
+            operator.stop();
+            var opening = operator.client().operate(new SetHalted(false));
+            sites.await("the operator to give up", opening::isDone);
+
+            assertThat(opening).isCompletedExceptionally();
+            sites.reckon(true);
         });
     }
 

@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import kestrel.funds.Caller;
 import kestrel.funds.FundsState;
@@ -66,6 +67,9 @@ public final class OperatorActions {
     /** Every account that is frozen has been so since this version of the venue. */
     private long frozenSince;
 
+    /** The venue's version as this leadership began, which is after any promotion. */
+    private final long firstVersion;
+
     private final StopgapProposals proposals;
     /** The version in which this leader of partition 0 last decided a stopgap. */
     private long stoppedIn;
@@ -92,7 +96,8 @@ public final class OperatorActions {
         this.outbox = outbox;
         this.configure = configure;
         Venue venue = state.venue();
-        frozenSince = venue == null ? 0 : venue.version();
+        firstVersion = venue == null ? 0 : venue.version();
+        frozenSince = firstVersion;
     }
 
     /** It has its place among its account's freezes all the same, since its client will try it again. */
@@ -273,7 +278,7 @@ public final class OperatorActions {
         // Either step may be declined, and then neither is made.
         requireActive(both);
         requireRoom(both.applyTo(venue), venue, both.change() instanceof ListPair);
-        if (awaitsClaim(both.applyTo(venue))) {
+        if (awaitsTakeovers(both.applyTo(venue)) || awaitsClaim(both.applyTo(venue))) {
             return Decisions.UNDECIDED;
         }
         long version = venue.version();
@@ -320,7 +325,9 @@ public final class OperatorActions {
             Declined.unless(
                     fromStamp > state.lanes.appliedStamp(shard), "shard " + shard + " has already got past that batch");
         }
-        if (awaitsClaim(next) || (operation instanceof ClaimWitness claim && !witness.claim(claim))) {
+        if (awaitsTakeovers(next)
+                || awaitsClaim(next)
+                || (operation instanceof ClaimWitness claim && !witness.claim(claim))) {
             return Decisions.UNDECIDED;
         }
         if (operation instanceof SetWitness set) {
@@ -342,6 +349,13 @@ public final class OperatorActions {
                 keyId, next.version(), operation.settledIn(venue.listing()).withoutSecrets()));
         prompts.onOperated(operation, venue.listing());
         return next.version();
+    }
+
+    /** After a forced promotion, a partition that missed the halt would never cancel its quotes, which trade even while it is away. */
+    private boolean awaitsTakeovers(Venue next) {
+        return state.reopening.endsHaltOfPromotion(next)
+                && !IntStream.range(1, next.listing().partitions())
+                        .allMatch(partition -> context.hasTaken(partition, firstVersion));
     }
 
     /** A claim halts the old venue, so this comes after every other reason to decline. */

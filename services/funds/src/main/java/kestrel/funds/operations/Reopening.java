@@ -47,13 +47,18 @@ public final class Reopening {
         return awaited.get(0) == PROMOTED;
     }
 
+    /** Whether this version of the venue would be the first since a forced promotion in which anything is not halted. */
+    public boolean endsHaltOfPromotion(Venue next) {
+        return followsPromotion()
+                && (!next.listing().isHalted()
+                        || next.listing().pairs().stream()
+                                .anyMatch(pair -> pair.state() != PairState.HALTED
+                                        && !pair.state().hasEnded()));
+    }
+
     public void follow(Venue before, Venue next) {
         long cause = awaited.get(0);
-        if (!next.listing().isHalted()
-                || (cause == PROMOTED
-                        && next.listing().pairs().stream()
-                                .anyMatch(pair -> pair.state() != PairState.HALTED
-                                        && !pair.state().hasEnded()))) {
+        if (!next.listing().isHalted() || endsHaltOfPromotion(next)) {
             cause = 0;
         } else if (next.listing().history() != before.listing().history()) {
             cause = next.sites().live() == before.sites().live() ? RESTORED : PROMOTED;

@@ -5,6 +5,7 @@ import kestrel.funds.Waiters;
 import kestrel.funds.orders.Removals;
 import kestrel.funds.sessions.DisconnectTimers;
 import kestrel.protocol.Removal;
+import kestrel.state.LeaderContext;
 
 /**
  * After a forced promotion, cancels what firms would not leave unwatched: every ladder of quotes, and the orders that timers guard.
@@ -15,14 +16,17 @@ public final class Takeover implements Waiters.Waiter {
     private static final int SLOTS_PER_STEP = 16;
 
     private final FundsState state;
+    private final LeaderContext context;
     private final Removals removals;
     private final DisconnectTimers timers;
     private final Waiters waiters;
     private boolean pending;
     private int next = 1;
 
-    public Takeover(FundsState state, Removals removals, DisconnectTimers timers, Waiters waiters) {
+    public Takeover(
+            FundsState state, LeaderContext context, Removals removals, DisconnectTimers timers, Waiters waiters) {
         this.state = state;
+        this.context = context;
         this.removals = removals;
         this.timers = timers;
         this.waiters = waiters;
@@ -48,6 +52,10 @@ public final class Takeover implements Waiters.Waiter {
             }
         }
         pending = timers.isAnyDue();
+        if (!pending) {
+            // The first partition hears of the end once a batch with it has been ordered.
+            context.requestSeal();
+        }
         return !pending;
     }
 }

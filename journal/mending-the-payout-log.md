@@ -27,7 +27,9 @@ Only the records since a backup matter to its restore, and backups are ten minut
 **Mending must not make a second witness.** With copies at hand, a venue could rebuild its log on a bare mount point or in an older copy, and both would then grant claims. So it mends only where it finds the record that it last read, or the next.
 That is why a lost *last* record is not put back.
 
-Each second the leader looks for gaps in the newest folder and in one older folder, and compares one record's contents. The check rides on the errand that is due anyway, after its append.
+A move is the last record of its place, and a tester showed that losing it let a restore claim there. It is now stored under a second name too. A record behind it would have made an ordinary hole, but that number is needed if the log moves straight back.
+
+Each second the leader looks for gaps in the newest folder and in one older folder, and compares the contents of 64 records, or in a bucket of one. The check rides on the errand that is due anyway, after its append.
 
 ## What the simulator and the model show
 

@@ -160,11 +160,19 @@ class PayoutFilesTest {
     }
 
     @Test
+    void noMoveLeavesADamagedRecordBehind() throws IOException {
+        List<PayoutRecord> log = write(5);
+        Files.write(fileOf(3), new byte[0]);
+
+        assertThat(run(after(log, 5), new Moved("b")).trouble()).contains("3.record", "damaged");
+    }
+
+    @Test
     void whatCameBeforeAMoveIsNoHole() {
         PayoutCursor start = begin("a");
         PayoutCursor moved = end(start, run(start, new Moved("b")));
 
-        assertThat(keep(moved, List.of(), 0)).isEqualTo(new Upkeep.Findings(List.of(), 0, List.of()));
+        assertThat(keep(moved, List.of(), 0)).isEqualTo(new Upkeep.Findings(List.of(), 0, 0, List.of()));
     }
 
     @Test

@@ -497,6 +497,15 @@ class PayoutTest {
         assertThat(restored.pay("w", tooMuch)).isEqualTo(failed(1, 2, Reason.INSUFFICIENT_FUNDS));
     }
 
+    @Test
+    void aSecondRestoreDoesNotInheritTheRightToBookByHand() {
+        Site site = new Site().witnessed().restoredAs(7);
+        assertThat(site.operate(new SetWitness("/new", 5))).isEmpty();
+        assertThat(site.restoredAs(8).operate(new ClaimWitness(History.UNKNOWN))).isEmpty();
+
+        assertThat(site.pay("w", OUT)).isEqualTo(refused(Reason.VENUE_HALTED));
+    }
+
     private static Reply failed(int repeated, long epoch, Reason reason) {
         return new Reply.Transferred(
                 1, 1, repeated, List.of(new Reply.Transferred.Failure(0, reason)), epoch, false, false);

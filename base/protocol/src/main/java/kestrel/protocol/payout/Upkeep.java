@@ -15,7 +15,8 @@ public record Upkeep(List<PayoutRecord> copies, long oldestCopy, long olderNumbe
      *
      * @param lacked the numbers of missing records, newest first
      * @param goesOnAt the number below the last that was looked for, or zero if the place has none
+     * @param copiesChecked how many of the copies were dealt with, from the first on
      * @param notes for the operator
      */
-    public record Findings(List<Long> lacked, long goesOnAt, List<String> notes) {}
+    public record Findings(List<Long> lacked, long goesOnAt, int copiesChecked, List<String> notes) {}
 }

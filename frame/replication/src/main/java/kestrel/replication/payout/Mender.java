@@ -24,8 +24,13 @@ record Mender(RecordFiles files, PayoutCursor cursor) {
         List<String> notes = new ArrayList<>();
         List<Long> lacked = new ArrayList<>();
         long goesOnAt = upkeep.olderNumber();
+        int checked = 0;
         try {
             for (PayoutRecord copy : upkeep.copies()) {
+                if (checked > 0 && files.isBucket() && files.has(copy.number())) {
+                    break;
+                }
+                checked++;
                 mend(copy, notes);
             }
             long belowNewest = survey(cursor.number(), lacked);
@@ -40,15 +45,18 @@ record Mender(RecordFiles files, PayoutCursor cursor) {
                         number -> notes.add(
                                 damage(files, number, number)
                                         + ". Funds has no copy, so take a backup: one from before that record cannot claim the witness"));
-        return new Upkeep.Findings(lacked, goesOnAt, notes);
+        return new Upkeep.Findings(lacked, goesOnAt, checked, notes);
     }
 
-    /** Throws if one of the latest records is missing: those of the cursor's folder, and of the one before. */
+    /** Throws if one of the latest records is missing or damaged: those of the cursor's folder, and of the one before. */
     void requireWhole() {
         List<Long> lacked = new ArrayList<>();
-        var _ = survey(survey(cursor.number(), lacked), lacked);
+        long below = survey(survey(cursor.number(), lacked), lacked);
         if (!lacked.isEmpty()) {
             throw RecordFiles.trouble(damage(files, lacked.getFirst(), lacked.getFirst()));
+        }
+        for (long number = cursor.number(); number > below && !files.isBucket(); number--) {
+            var _ = files.find(number);
         }
     }
 

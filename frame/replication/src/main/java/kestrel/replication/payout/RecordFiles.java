@@ -54,6 +54,11 @@ final class RecordFiles {
         return new UncheckedIOException(why, new IOException(why));
     }
 
+    /** A bucket stores each object whole and checks it, and each read there is a request. */
+    boolean isBucket() {
+        return !disk.canChangeFiles();
+    }
+
     boolean has(long number) {
         return numbersIn(number / RECORDS_PER_FOLDER).containsKey(number);
     }

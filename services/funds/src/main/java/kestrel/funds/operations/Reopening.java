@@ -36,6 +36,7 @@ public final class Reopening {
     /** Goes after {@link #follow}. */
     public void followWitness(Venue before, Venue next) {
         boolean isNew = isAwaited()
+                && before.listing().history() == next.listing().history()
                 && (hasNewLog.get(0) != 0
                         || before.witness().firstHash() != next.witness().firstHash());
         if (isNew != (hasNewLog.get(0) != 0)) {

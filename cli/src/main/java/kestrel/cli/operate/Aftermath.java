@@ -1,5 +1,14 @@
 package kestrel.cli.operate;
 
+import kestrel.protocol.operate.ReverseTrade;
+import kestrel.protocol.operate.SetWitness;
+import kestrel.protocol.operate.FinalizeUpgrade;
+import kestrel.protocol.operate.ListAsset;
+import kestrel.protocol.operate.RelistPair;
+import kestrel.protocol.operate.DelistPair;
+import kestrel.protocol.operate.ChangeGuards;
+import kestrel.protocol.operate.SetFees;
+import kestrel.protocol.Standing.Suspended;
 import kestrel.audit.History;
 import kestrel.cli.options.Arguments;
 import kestrel.cli.options.Clients;
@@ -24,25 +33,76 @@ import kestrel.protocol.operate.WithReference;
  * Checks whether an operator's action that was decided some time ago is still in force, for the rerun of a command that
  * was interrupted. Most can be read off the venue's configuration. Reference prices and breakers' pauses are not in
  * that, so they are looked up in the ledger and in funds.
+ *
+ * <p>An action names a pair by the id of one listing, and the operator means the pair of that name, so the latest listing is judged.
  */
 record Aftermath(ClusterFolder folder, BlockingClient client, Venue venue) {
     boolean holds(Operation operation) {
         return switch (operation) {
-            case WithReference(ListPair(Pair added), long ticks) ->
-                holds(new SetReference(
-                        Arguments.pair(venue.listing(), added.name()).id(), ticks));
+            case WithReference(ListPair add, long ticks) ->
+                holds(add) && holds(new SetReference(
+                        Arguments.pair(venue.listing(), add.terms().name()).id(), ticks));
             case WithReference both -> both.steps(venue.listing()).stream().allMatch(this::holds);
-            case SetReference(int pair, long ticks) -> lastGivenReference(pair) == ticks;
-            case SetPairState(int pair, PairState state) ->
-                changesNothing(operation) && (state != PairState.OPEN || !isPaused(pair));
+            case SetReference(int pair, long ticks) ->
+                !listed(pair).state().hasEnded() && lastGivenReference(pair) == ticks;
+            case SetPairState(int pair, PairState state) -> {
+                int now = latest(pair).id();
+                yield changesNothing(new SetPairState(now, state)) && (state != PairState.OPEN || !isPaused(now));
+            }
+            case SetFees(int pair, int makerBps, int takerBps) ->
+                changesNothing(new SetFees(latest(pair).id(), makerBps, takerBps));
+            case ChangeGuards change -> hasGuards(change);
+            case DelistPair(int pair) -> latest(pair).state() == PairState.DELISTED;
+            case RelistPair(int pair, long lotUnits, long tickLotUnits) -> {
+                Pair now = latest(pair);
+                yield !now.state().hasEnded() && now.withGrid(lotUnits, tickLotUnits).equals(now);
+            }
+            case ListPair(Pair terms) ->
+                venue.listing().latestPairs().stream().anyMatch(now -> isListedAs(terms, now));
+            case ListAsset(String name, int decimals) ->
+                venue.listing().assets().stream()
+                        .anyMatch(asset -> asset.name().equals(name) && asset.decimals() == decimals);
+            case FinalizeUpgrade(int rules) -> venue.rulebook().version() >= rules;
+            case SetWitness(String place, long forcedEpoch) ->
+                venue.witness().place().equals(place) && venue.witness().epoch() >= forcedEpoch;
+            // Nothing takes a reversal back.
+            case ReverseTrade _ -> true;
             case IssueKey(Key issued) ->
                 venue.keys().stream().anyMatch(key -> key.id().equals(issued.id()) && !key.revoked());
             default -> changesNothing(operation);
         };
     }
 
+    private Pair listed(int pair) {
+        return venue.listing().pairs().get(pair);
+    }
+
+    private Pair latest(int pair) {
+        return venue.listing().listingsOf(listed(pair)).getLast();
+    }
+
+    private boolean hasGuards(ChangeGuards change) {
+        Pair then = listed(change.pair());
+        Pair now = latest(change.pair());
+        Long lots = change.maxLots();
+        return (lots == null || now.isOnLot(then, lots))
+                && changesNothing(new ChangeGuards(
+                        now.id(),
+                        change.collarBps(),
+                        change.minValueUnits(),
+                        lots == null ? null : now.lotsOf(then, lots),
+                        change.breaker()));
+    }
+
+    /** While the venue is halted, a pair's own state is the one that it will get back. */
+    private boolean isListedAs(Pair terms, Pair now) {
+        boolean isSuspended = venue.listing().standing().suspended().contains(new Suspended(now.id(), terms.state()));
+        return terms.name().equalsIgnoreCase(now.name())
+                && terms.succeeding(now, now.id()).equals(isSuspended ? now.withState(terms.state()) : now);
+    }
+
     private boolean isPaused(int pair) {
-        return venue.listing().pairs().get(pair).protection().breaker().isOn()
+        return listed(pair).protection().breaker().isOn()
                 && client.pauses().containsKey(pair);
     }
 
@@ -66,8 +126,8 @@ record Aftermath(ClusterFolder folder, BlockingClient client, Venue venue) {
         try {
             return operation.applyTo(venue).equals(venue);
         } catch (Declined _) {
-            // As when what it adds is there already.
-            return true;
+            // The venue cannot have a setting that it would decline.
+            return false;
         }
     }
 }

@@ -1,5 +1,11 @@
 package kestrel.system;
 
+import kestrel.protocol.operate.RelistPair;
+import kestrel.protocol.operate.ListPair;
+import kestrel.protocol.operate.DelistPair;
+import kestrel.protocol.operate.BreakerChange;
+import kestrel.protocol.operate.ChangeGuards;
+import kestrel.protocol.operate.SetFees;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -151,6 +157,64 @@ class OperatorCommandsTest {
     }
 
     @Test
+    void aRerunJudgesAPairByItsLatestListing() throws Exception {
+        String add = "pair add ANEW --base=ETH --quote=USD --tick-size=1 --lot-size=1";
+        succeed(add);
+        String halt = "pair state ANEW halted";
+        leaveUnanswered(halt, new SetPairState(pair("ANEW").id(), PairState.HALTED));
+        succeed("pair relist ANEW --tick-size=2");
+        assertThat(succeed(halt)).startsWith("done");
+
+        leaveUnanswered(halt, new SetPairState(pair("ANEW").id(), PairState.HALTED));
+        String free = "pair fees ANEW --maker-fee-bps=0 --taker-fee-bps=0";
+        leaveUnanswered(free, new SetFees(pair("ANEW").id(), 0, 0));
+        String protect = "pair protect ANEW --max-quantity=8";
+        leaveUnanswered(protect, new ChangeGuards(pair("ANEW").id(), null, null, 8L, BreakerChange.NONE));
+        succeed("pair relist ANEW --lot-size=2");
+        succeed("pair state ANEW open");
+        succeed("pair fees ANEW --maker-fee-bps=9 --taker-fee-bps=9");
+        assertThat(fail(halt)).contains("has been changed since");
+        assertThat(fail(free)).contains("has been changed since");
+        assertThat(succeed(protect)).startsWith("done");
+
+        leaveUnanswered(protect, new ChangeGuards(pair("ANEW").id(), null, null, 4L, BreakerChange.NONE));
+        succeed("pair relist ANEW --lot-size=3");
+        assertThat(fail(protect)).as("8 has been rounded down to 6").contains("has been changed since");
+
+        String delist = "pair delist ANEW";
+        Path pending = pendingFileOf(delist);
+        succeed(add);
+        leaveUnanswered(pending, new DelistPair(pair("ANEW").id()));
+        succeed(add);
+        assertThat(fail(delist)).contains("has been changed since");
+    }
+
+    @Test
+    void aRerunOfAListingSaysDoneOnlyWhileThePairHasThoseTerms() throws Exception {
+        String add = "pair add TERMS --base=ETH --quote=USD --tick-size=1 --lot-size=1";
+        Path adding = pendingFileOf(add);
+        Pair first = pair("TERMS");
+        String relist = "pair relist TERMS --tick-size=2";
+        Path relisting = pendingFileOf(relist);
+
+        for (boolean isUndone : List.of(false, true)) {
+            succeed("pair delist TERMS");
+            leaveUnanswered(adding, new ListPair(first));
+            if (!isUndone) {
+                assertThat(succeed(add)).startsWith("done");
+            }
+            leaveUnanswered(relisting, new RelistPair(pair("TERMS").id(), first.lotUnits(), 2 * first.tickLotUnits()));
+            if (!isUndone) {
+                assertThat(succeed(relist)).startsWith("done");
+            }
+        }
+        succeed("pair relist TERMS --tick-size=5");
+
+        assertThat(fail(add)).contains("has been changed since");
+        assertThat(fail(relist)).contains("has been changed since");
+    }
+
+    @Test
     void unansweredCommandsThatAreRepeatedInTheirOrderActOnce() throws Exception {
         succeed("pair add TWICE --base=ETH --quote=USD --tick-size=1 --lot-size=1");
         int pair = pair("TWICE").id();
@@ -221,8 +285,12 @@ class OperatorCommandsTest {
 
     /** As a command leaves things if it is killed once funds has decided. */
     private void leaveUnanswered(String command, Operation decided) throws Exception {
+        leaveUnanswered(pendingFileOf(command), decided);
+    }
+
+    private void leaveUnanswered(Path pendingFile, Operation decided) {
         PendingAction unanswered = new PendingAction(decided);
-        unanswered.save(pendingFileOf(command));
+        unanswered.save(pendingFile);
         Clients.run(folder, folder.operator(), client -> client.operate(unanswered.id(), decided));
     }
 

@@ -59,12 +59,16 @@ public record ChangeGuards(
 
     @Override
     public String describe(Listing listing) {
-        return settledIn(listing).describe(listing);
+        // The listing may have ended since.
+        return settledOn(Declined.unlessListed(listing, pair).protection()).describe(listing);
     }
 
     @Override
     public Operation settledIn(Listing listing) {
-        Protection now = Declined.unlessLive(listing, pair).protection();
+        return settledOn(Declined.unlessLive(listing, pair).protection());
+    }
+
+    private Operation settledOn(Protection now) {
         return new SetProtection(
                 pair,
                 new Protection(

@@ -1,5 +1,6 @@
 package kestrel.operations;
 
+import java.util.stream.Stream;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -63,6 +64,9 @@ public final class StandbyLosses {
     private final Encoder results = new Encoder();
     private final ClusterFolder old;
     private final Folder archive;
+    /** The archive's, the latest first. */
+    private final List<Folder> backups;
+
     private final Venue venue;
     private final Wiring wiring;
     /** The old site's replicated logs. */
@@ -81,6 +85,8 @@ public final class StandbyLosses {
         }
         groups = partitions > 1 ? wiring.groups() : List.of(0);
         archive = new Folder(new ArchivePlace(old).open(), "", old.file().id());
+        backups = new BackupShelf(archive.disk())
+                .finished().stream().map(backup -> archive.in(backup.path())).toList();
     }
 
     /** For the site that took over from the one in {@code oldPath} */
@@ -237,10 +243,7 @@ public final class StandbyLosses {
     private Restored<DerivedMachine> stateBeforeCut(int shard) {
         Function<Memory, DerivedMachine> machines = ShardAtCut.machines(venue, shard);
         String service = ServiceNames.shard(shard);
-        List<Folder> places = new ArrayList<>();
-        old.names().forEach(name -> places.add(data(name).in(Store.snapshotPath(service))));
-        places.add(archive.in(Checkpoints.FOLDER).in(service));
-        for (Folder place : places) {
+        for (Folder place : snapshotFolders(service)) {
             for (long number : place.numbers(".snapshot").reversed()) {
                 String path = place.numbered(number, ".snapshot");
                 try {
@@ -254,6 +257,20 @@ public final class StandbyLosses {
         }
         Memory empty = new Memory();
         return new Restored<>(machines.apply(empty), empty, SnapshotHeader.empty(wiring.firstInputs(shard)));
+    }
+
+    /** Without a record of orders, the archived funds log follows only the backups, and any checkpoints are from before that setting. */
+    private List<Folder> snapshotFolders(String service) {
+        String path = Store.snapshotPath(service);
+        Stream<Folder> twins = old.names().stream().map(name -> data(name).in(path));
+        Stream<Folder> checkpoints = Stream.of(archive.in(Checkpoints.FOLDER).in(service));
+        Stream<Folder> inBackups = backups.stream().map(backup -> backup.in(path));
+        return Stream.concat(
+                        twins,
+                        old.spec().tuning().recordMicros() == 0
+                                ? Stream.concat(inBackups, checkpoints)
+                                : Stream.concat(checkpoints, inBackups))
+                .toList();
     }
 
     private Folder data(String process) {

@@ -1,5 +1,8 @@
 package kestrel.system;
 
+import kestrel.pipeline.Store;
+import kestrel.cluster.ClusterFolder;
+import java.util.stream.Stream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -54,6 +57,47 @@ class StandbyPromotionTest extends StandbyFixture {
                 second.succeed("audit");
             }
         }
+    }
+
+    @Test
+    void lostTradesAreMadeAgainFromABackupIfTheArchiveHasNoCheckpoints() throws IOException {
+        try (TestCluster first = new TestCluster(
+                files.resolve("first"), "--set=archive_funds_days=0", "--set=funds_segment_bytes=65536", "--set=snapshot_interval_ms=1000")) {
+            first.upAndFund();
+            try (TestCluster second = addStandby(first, files.resolve("second"))) {
+                first.succeed("pair add FRESH --base=ETH --quote=USD --tick-size=1 --lot-size=1");
+                do {
+                    first.trade(4000);
+                    first.succeed("backup");
+                } while (hasStartOfFundsLog(first.folder));
+                first.succeed("send", "--file=" + orders("0,1,new,9000001,FRESH,buy,limit,gtc,100,1,"));
+                first.succeed("withdraw", "--batch=out", "--file=" + money());
+                second.succeed("down");
+                first.succeed("send", "--file=" + orders("0,2,new,9000007,FRESH,sell,limit,gtc,100,1,"));
+                first.succeed("down");
+                // As if every twin had taken two more snapshots since the standby's last entry.
+                first.folder.names().stream()
+                        .map(process -> first.folder.dataDir(process).resolve(Store.snapshotPath("")))
+                        .filter(Files::exists)
+                        .forEach(ClusterFolder::deleteTree);
+                second.succeed("up");
+                second.succeed("standby promote", "--force");
+
+                assertThat(second.succeed("standby losses", "--old=" + first.folder.path())
+                                .lines()
+                                .skip(1))
+                        .satisfiesExactly(
+                                row -> assertThat(row).startsWith("request,").contains(",2,9000007,FRESH,"),
+                                row -> assertThat(row).startsWith("trade,").contains(",2,9000007,FRESH,1,100"));
+            }
+        }
+    }
+
+    private static boolean hasStartOfFundsLog(ClusterFolder site) {
+        return Stream.concat(
+                        Stream.of(site.archiveDir().resolve("funds-0")),
+                        site.names().stream().map(name -> site.dataDir(name).resolve(Store.logPath("funds-0"))))
+                .anyMatch(log -> Files.exists(log.resolve("%020d.segment".formatted(0))));
     }
 
     @Test

@@ -10,18 +10,14 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
-import java.util.function.ToIntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import kestrel.bucket.BucketSpec;
 import kestrel.pipeline.health.Hole;
-import kestrel.pipeline.spec.ClusterSpec;
 import kestrel.pipeline.spec.ProcessSpec;
 import kestrel.pipeline.spec.Role;
 import kestrel.pipeline.spec.Secrets;
-import kestrel.pipeline.spec.Tuning;
 import kestrel.platform.Address;
-import kestrel.protocol.Placement;
 import kestrel.runtime.FolderDisk;
 import org.jspecify.annotations.Nullable;
 
@@ -55,7 +51,7 @@ public final class StandbyFolder {
         }
         ownParts(path).forEach(this::requireMovable);
         List<ProcessSpec> members =
-                plan == null && predecessor != null ? predecessor.members() : mirror(liveProcesses, plan);
+                plan == null && predecessor != null ? StandbyProcesses.ofOldSite(liveProcesses, predecessor.members()) : StandbyProcesses.mirror(liveProcesses, plan);
         if (plan == null && predecessor == null && ClusterFile.leavesLoopback(liveProcesses)) {
             throw new CommandException("name the standby's machines with --hosts");
         }
@@ -225,15 +221,5 @@ public final class StandbyFolder {
                         .filter(name -> !name.startsWith(FORMER) && !name.equals("lost+found"))
                         .map(path::resolve)
                         .toList();
-    }
-
-    private static List<ProcessSpec> mirror(List<ProcessSpec> processes, @Nullable ClusterPlan given) {
-        ToIntFunction<Role> count = role -> (int)
-                processes.stream().filter(process -> process.role() == role).count();
-        ClusterPlan plan = given == null ? new ClusterPlan(Layout.SMALL) : given;
-        plan.matching = Math.max(Placement.TWINS, count.applyAsInt(Role.MATCHING));
-        plan.gateways = count.applyAsInt(Role.GATEWAY);
-        plan.spares = count.applyAsInt(Role.SPARE);
-        return plan.members(new ClusterSpec(0, "", processes, Tuning.DEFAULT).partitions());
     }
 }

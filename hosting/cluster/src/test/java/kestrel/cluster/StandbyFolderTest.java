@@ -42,6 +42,32 @@ class StandbyFolderTest {
     }
 
     @Test
+    void anOldSiteKeepsItsAddressesAndGetsTheProcessesThatTheVenueHasGained() {
+        ClusterPlan grown = new ClusterPlan(Layout.SMALL);
+        grown.basePort = 21_000;
+        grown.matching = 5;
+        grown.gateways = 3;
+        List<ProcessSpec> live = grown.members(2);
+        // Its replacement has the name that a second partition's member would get.
+        List<ProcessSpec> old = east.members().stream()
+                .map(process -> process.name().equals("funds-1")
+                        ? new ProcessSpec("funds-3", process.role(), process.address(), 0, null)
+                        : process)
+                .toList();
+        FolderEdits.setMembers(east, old);
+
+        ClusterFolder again = new StandbyFolder(west, live, 2, east.path(), null)
+                .write(live, 7, WitnessPlace.of(files.resolve("witness"), List.of()), _ -> {});
+
+        assertThat(again.members()).containsAll(old);
+        assertThat(again.names()).doesNotHaveDuplicates();
+        assertThat(again.members().stream().map(process -> process.roleName() + process.partition()))
+                .containsExactlyInAnyOrderElementsOf(live.stream()
+                        .map(process -> process.roleName() + process.partition())
+                        .toList());
+    }
+
+    @Test
     void anOldSiteKeepsItsBucketUnderANewPrefixAlsoAfterARunThatFailed() throws IOException {
         try (FakeBucket server = new FakeBucket()) {
             new ArchivePlace(east).use(server.spec("venues/east"));

@@ -1,5 +1,6 @@
 package kestrel.console;
 
+import kestrel.replication.site.SiteStatus;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -110,11 +111,13 @@ final class ConsoleView {
         return !members.isEmpty() && (isStandby() || led < venue.listing().partitions());
     }
 
-    /** Only which processes run. */
+    /** Only which processes run and, at a standby, whether any of its members hears the live site. */
     void writeOutline(Json out) {
-        out.text("outline", isStandby() ? "standby" : "no_leader")
-                .name("processes")
-                .array();
+        out.text("outline", isStandby() ? "standby" : "no_leader");
+        if (isStandby() && !round.sites().isEmpty()) {
+            out.flag("live_site_silent", round.sites().values().stream().noneMatch(SiteStatus::hearsOtherSite));
+        }
+        out.name("processes").array();
         round.processes().forEach(process -> beginProcess(process, out).endObject());
         out.endArray();
     }
@@ -145,10 +148,15 @@ final class ConsoleView {
                             .number("lag_ms", leader.sum(Vital.STANDBY_LAG_SECONDS) / 1000)
                             .flag("attached", leader.sum(Vital.STANDBY_ATTACHED) > 0)
                             .flag("ready", leader.sum(Vital.STANDBY_READY) > 0)
-                            .text("why", round.standbyTroubles().getOrDefault(member.getKey(), ""))
+                            .text("why", whyNotReady(member.getKey()))
                             .flag("witness_reached", leader.sum(Vital.WITNESS_REACHED) > 0)
                             .endObject();
                 });
+    }
+
+    private String whyNotReady(String member) {
+        SiteStatus status = round.sites().get(member);
+        return status == null ? "" : status.obstacle().isEmpty() ? status.shortfall() : status.obstacle();
     }
 
     private void writeRestrictions(Json out) {

@@ -1,5 +1,6 @@
 package kestrel.console;
 
+import kestrel.replication.site.SiteStatus;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -11,11 +12,11 @@ import kestrel.pipeline.spec.ProcessSpec;
  *
  * @param askedMillis by a clock that only rises while this gateway runs
  * @param connected those that could be asked, of which some may not have answered in time
- * @param standbyTroubles by funds member: why it says that the standby is not ready, or an empty text
+ * @param sites by funds member: its view of the two sites, if the venue has a standby
  */
 record StatusPoll(
         long askedMillis,
         List<ProcessSpec> processes,
         Set<String> connected,
         Map<String, Vitals> answers,
-        Map<String, String> standbyTroubles) {}
+        Map<String, SiteStatus> sites) {}

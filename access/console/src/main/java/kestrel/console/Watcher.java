@@ -115,8 +115,8 @@ final class Watcher {
         }
 
         /** A link answers in order, so these come before the figures that are asked for next. */
-        private static Map<String, String> askOfStandby(Inspector links) {
-            Map<String, String> troubles = new HashMap<>();
+        private static Map<String, SiteStatus> askOfStandby(Inspector links) {
+            Map<String, SiteStatus> sites = new HashMap<>();
             Venue known = links.venue();
             for (ProcessSpec process : links.spec().processes()) {
                 if (process.role() == Role.FUNDS
@@ -125,14 +125,12 @@ final class Watcher {
                     links.call(process.name(), MessageType.ASK_SITES, new Encoder(0), answer -> {
                         SiteStatus status = answer == null ? null : SiteStatus.read(answer);
                         if (status != null) {
-                            troubles.put(
-                                    process.name(),
-                                    status.obstacle().isEmpty() ? status.shortfall() : status.obstacle());
+                            sites.put(process.name(), status);
                         }
                     });
                 }
             }
-            return troubles;
+            return sites;
         }
 
         private long advance(Inspector links, CompletableFuture<StatusPoll> result, long nowNanos) {
@@ -148,7 +146,7 @@ final class Watcher {
                     return nowNanos + DIAL_POLL_NANOS;
                 }
                 Map<String, Vitals> answers = new HashMap<>();
-                Map<String, String> standbyTroubles = askOfStandby(links);
+                Map<String, SiteStatus> sites = askOfStandby(links);
                 for (String name : List.copyOf(connected)) {
                     links.vitals(name, vitals -> {
                         if (vitals == null) {
@@ -159,7 +157,7 @@ final class Watcher {
                     });
                 }
                 askedNanos = nowNanos;
-                open = new StatusPoll(nowNanos / 1_000_000, processes, connected, answers, standbyTroubles);
+                open = new StatusPoll(nowNanos / 1_000_000, processes, connected, answers, sites);
             }
             if (!open.answers().keySet().containsAll(open.connected()) && nowNanos < askedNanos + PATIENCE_NANOS) {
                 return askedNanos + PATIENCE_NANOS;
@@ -169,7 +167,7 @@ final class Watcher {
                     open.processes(),
                     Set.copyOf(open.connected()),
                     Map.copyOf(open.answers()),
-                    Map.copyOf(open.standbyTroubles()));
+                    Map.copyOf(open.sites()));
             open = null;
             wanted = null;
             venue = links.venue();

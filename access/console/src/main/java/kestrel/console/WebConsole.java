@@ -57,7 +57,7 @@ public final class WebConsole {
         }
     }
 
-    /** No key can be vouched for without a lease, so this tells only what each process's {@code /ready} tells anyone. */
+    /** No key can be vouched for without a lease, so this tells only which processes, and which sites, answer. */
     private void serveOutline(Exchange exchange) {
         exchange.ask(0, watcher::look, round -> {
             Venue venue = watcher.venue().orElseThrow(HttpError::outOfTouch);

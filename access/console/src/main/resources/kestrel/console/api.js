@@ -2,9 +2,20 @@
 const STORED = 'kestrel-key';
 const PATIENCE_MILLIS = 12_000;
 
+// All tabs share a count of sign-outs, and each notes it with its key. A message would miss a tab that the browser has unloaded.
+const SIGN_OUTS = 'kestrel-sign-outs';
+const signOuts = () => Number(localStorage.getItem(SIGN_OUTS));
+
 export const hasKey = () => sessionStorage.getItem(STORED) !== null;
-export const keepKey = key => sessionStorage.setItem(STORED, key);
-export const forgetKey = () => sessionStorage.removeItem(STORED);
+export const forgetKey = () => [STORED, SIGN_OUTS].forEach(name => sessionStorage.removeItem(name));
+
+export function keepKey(key) {
+  sessionStorage.setItem(SIGN_OUTS, signOuts());
+  sessionStorage.setItem(STORED, key);
+}
+
+export const signOutOtherTabs = () => localStorage.setItem(SIGN_OUTS, signOuts() + 1);
+export const isSignedOutElsewhere = () => hasKey() && Number(sessionStorage.getItem(SIGN_OUTS)) !== signOuts();
 
 /** Ids have 63 bits, which is more than a number holds. */
 const keepLongIds = (name, value, context) =>

@@ -94,5 +94,7 @@ export async function showCandles(pair) {
   if (!Array.isArray(answers)) return showNoCandles(problem(sentence(answers)));
   const [page, {tickers}] = answers;
   show(byId('ticker'), describe(tickers[0]));
+  // A box that is hidden, as in an outage, has no width to draw in.
+  if (box.clientWidth === 0) return;
   show(box, page.candles.length ? draw(page, box.clientWidth) : hint(`${pair} has not traded.`));
 }

@@ -36,5 +36,20 @@ export const row = (attributes, ...cells) => html('tr', attributes, cells.map(ce
 
 export const toned = (tone, text) => html('span', {class: `toned ${tone}`}, text);
 
-export const table = (headings, rows) =>
-  html('table', {}, html('thead', {}, html('tr', {}, headings.map(text => html('th', {}, text)))), html('tbody', {}, rows));
+export function table(headings, rows) {
+  rows.forEach(({cells}) => headings.forEach((text, i) => cells[i].setAttribute('data-heading', text)));
+  return html('table', {}, html('thead', {}, html('tr', {}, headings.map(text => html('th', {}, text)))), html('tbody', {}, rows));
+}
+
+/** A figure that its box cuts off reads as a smaller one. So while a table's columns do not fit, its rows wrap, and each cell has its heading. */
+export function keepTablesWhole(box) {
+  const fit = () => {
+    const {scrollTop} = box;
+    box.classList.remove('wrapped');
+    box.classList.toggle('wrapped', box.scrollWidth > box.clientWidth);
+    box.scrollTop = scrollTop;
+  };
+  new MutationObserver(fit).observe(box, {childList: true});
+  // The parent, since scroll bars come and go with the fit, and change the size of the box itself.
+  new ResizeObserver(fit).observe(box.parentElement);
+}

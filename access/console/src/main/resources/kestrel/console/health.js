@@ -62,16 +62,24 @@ function weakness(state) {
   return unarchived.length > 0 && `Trading goes on, but the archive needs attention: see the output of ${names(unarchived)}`;
 }
 
+const closedStates = state => ['halted', 'cancel_only', 'post_only', 'auction', 'unknown'].filter(each => pairsIn(state, each).length);
+
+/** What operators have done that stops all trading, or false. */
+const haltOf = state => state.halted ? 'the venue is halted'
+  : closedStates(state).length > 0 && !pairsIn(state, 'open').length && `every pair is ${closedStates(state).map(each => PAIR_WORDS[each]).join(' or ')}`;
+
+/** The verdict of an outage in which the venue cannot be seen. A halt will outlast it, so any in the `last` state that was seen stays. */
+const unseen = (text, last) => ['bad', last && haltOf(last) ? `${text}. As last seen, ${haltOf(last)}` : text];
+
 /** What is true of trading, as a tone and sentences. An outage does not hide a halt, which will outlast it. */
 export function verdict(state) {
-  if (isBlind(state)) return ['bad', 'This gateway reaches no other process: they are down, or it is cut off'];
-  const closed = ['halted', 'cancel_only', 'post_only', 'auction', 'unknown'].filter(each => pairsIn(state, each).length);
+  if (isBlind(state)) return unseen('This gateway reaches no other process: they are down, or it is cut off', state);
+  const closed = closedStates(state);
   const open = pairsIn(state, 'open').length;
   const some = `${count(open)} of ${count(state.pairs.length)} pairs can trade`;
   const stoppages = [
     state.assets?.some(asset => asset.held !== asset.net_deposits) && 'The assets do not add up',
-    state.halted ? (open ? `The venue is halted, but ${some}` : 'Nothing trades: the venue is halted')
-      : closed.length > 0 && !open && `Nothing trades: every pair is ${closed.map(each => PAIR_WORDS[each]).join(' or ')}`,
+    haltOf(state) && (open ? `The venue is halted, but ${some}` : `Nothing trades: ${haltOf(state)}`),
     outage(state),
   ].filter(Boolean);
   const besides = [!isSettling(state) && 'Nothing is being settled', standbyTrouble(state) && `Also, ${standbyTrouble(state)}`].filter(Boolean);
@@ -84,17 +92,20 @@ export function verdict(state) {
 }
 
 /** With no funds leader, as at a standby site, a gateway tells only which processes run. */
-export function verdictOfOutline({outline, processes}) {
+export function verdictOfOutline({outline, processes, live_site_silent}, last) {
   const away = processes.filter(process => process.state !== 'live');
-  if (outline !== 'standby') return ['bad', 'Trading has stopped, unless funds has a leader that this gateway cannot reach'];
+  if (outline !== 'standby') return unseen('Trading has stopped, unless funds has a leader that this gateway cannot reach', last);
   const health = away.length ? `${names(away)} ${away.length > 1 ? 'are' : 'is'} not live` : `All ${processes.length} processes are live`;
-  return ['warn', `This is a standby site, which takes no orders. ${health}. For the venue, see the live site's console`];
+  const own = `This is a standby site, which takes no orders. ${health}`;
+  return live_site_silent ? ['bad', `The live site is silent: it is down, or cut off from here. ${own}`]
+    : ['warn', `${own}. For the venue, see the live site's console`];
 }
 
 /** A gateway that cannot reach funds cannot check a key, so its refusal is all that it tells. */
-export const verdictWithoutState = error =>
+export const verdictWithoutState = (error, last) => unseen(
   error.code === 'not_ready' ? 'Trading has stopped, unless this gateway alone is cut off from funds'
-    : error.status ? 'This gateway cannot show the cluster' : 'No news from the gateway';
+    : error.status ? 'This gateway cannot show the cluster' : 'No news from the gateway',
+  last);
 
 export function changesBetween(before, now, passedMillis) {
   const changes = [];

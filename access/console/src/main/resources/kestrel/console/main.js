@@ -1,4 +1,4 @@
-import {everySecond, forgetKey, get, hasKey, keepKey} from './api.js';
+import {everySecond, forgetKey, get, hasKey, isSignedOutElsewhere, keepKey, signOutOtherTabs} from './api.js';
 import {showCharts} from './charts.js';
 import {byId, html, show} from './dom.js';
 import {sentence} from './errors.js';
@@ -54,7 +54,7 @@ function showState(state, askedTime) {
   show(byId('served-by'), `seen from ${state.gateway} at ${clock(now.at)}`);
   document.querySelector('main').classList.toggle('outline', Boolean(state.outline));
   if (state.outline) {
-    showVerdict(...verdictOfOutline(state));
+    showVerdict(...verdictOfOutline(state, latest?.state));
     showOutage(now);
     return showOutline(state);
   }
@@ -81,7 +81,7 @@ function showState(state, askedTime) {
 function showLost(error) {
   const others = before?.state.processes
     .filter(process => process.console && process.state === 'live' && process.name !== before.state.gateway) ?? [];
-  showVerdict('bad', verdictWithoutState(error));
+  showVerdict(...verdictWithoutState(error, latest?.state));
   if (latest) showPipeline(latest.state, null, true);
   Object.assign(document.querySelector('main'), {hidden: !latest, className: ''});
   byId('lost').hidden = false;
@@ -100,6 +100,7 @@ function signOut() {
 }
 
 async function refresh() {
+  if (isSignedOutElsewhere()) return signOut();
   const asked = {at: Date.now(), time: performance.now()};
   let state;
   try {
@@ -132,10 +133,14 @@ byId('sign-in').addEventListener('submit', event => {
   byId('key-secret').value = '';
   show(byId('sign-in-error'));
 });
-byId('sign-out').addEventListener('click', signOut);
+byId('sign-out').addEventListener('click', () => {
+  signOutOtherTabs();
+  signOut();
+});
+addEventListener('storage', () => isSignedOutElsewhere() && signOut());
 addEventListener('hashchange', takeKeyFromLink);
 // Each gateway has a store of its own, which signing out at another cannot reach. So a key outlasts only a reload.
-if (performance.getEntriesByType('navigation')[0]?.type !== 'reload') forgetKey();
+if (performance.getEntriesByType('navigation')[0]?.type !== 'reload' || isSignedOutElsewhere()) forgetKey();
 addEventListener('pageshow', event => event.persisted && signOut());
 addEventListener('click', event => event.target.closest('a') && !event.ctrlKey && !event.metaKey && forgetKey());
 takeKeyFromLink();

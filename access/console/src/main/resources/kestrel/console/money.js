@@ -1,7 +1,7 @@
 // Assets, one pair's market, and one account.
 import {everySecond, get} from './api.js';
 import {showCandles, showNoCandles} from './candles.js';
-import {byId, hint, html, problem, row, show, table, toned} from './dom.js';
+import {byId, hint, html, keepTablesWhole, problem, row, show, table, toned} from './dom.js';
 import {sentence} from './errors.js';
 import {amount, clock, count, plural} from './format.js';
 import {isBlind, isServed} from './health.js';
@@ -117,7 +117,7 @@ function accountTables(account, balances, orders) {
     balances.length > 0 && table(['Asset', 'Available', 'Locked', 'Unsettled'], balances.map(balance =>
       row({}, balance.asset, amount(balance.available), amount(balance.locked), amount(balance.unsettled)))),
     orders.length > 0 && table(['Order', 'Pair', 'Side', 'Price', 'Conditions', 'Open', 'Label'], orders.slice(0, MOST_ORDERS).map(order =>
-      row({}, order.client_order_id, order.pair, toned(order.side, order.side), order.price ? amount(order.price) : 'market', conditionsOf(order), amount(order.quantity), html('span', {class: 'label'}, order.label)))),
+      row({}, order.client_order_id, order.pair, toned(order.side, order.side), order.price ? amount(order.price) : 'market', html('span', {class: 'words'}, conditionsOf(order)), amount(order.quantity), html('span', {class: 'label'}, order.label)))),
   ];
 }
 
@@ -175,6 +175,7 @@ export function showMoney(state) {
 
 export function startMoney(state) {
   venue = state;
+  ['assets', 'market', 'holdings'].map(byId).forEach(keepTablesWhole);
   onSubmit('pair-form', choosePair);
   onSubmit('account-form', () => showAccount(byId('account').value.trim()));
   byId('pair').addEventListener('change', choosePair);

@@ -110,6 +110,14 @@ final class Browser implements AutoCloseable {
         }
     }
 
+    /** The ids of the boxes that hold a table which is wider than they are, or which reaches beyond the window. */
+    String cutTables() {
+        return String.valueOf(run("""
+                await new Promise(drawn => requestAnimationFrame(() => requestAnimationFrame(drawn)));
+                const isCut = box => box.scrollWidth > box.clientWidth || box.getBoundingClientRect().right > innerWidth;
+                return [...document.querySelectorAll('table')].map(table => table.parentElement).filter(isCut).map(box => box.id).join()"""));
+    }
+
     /** Runs the body of an async function in the page. */
     @Nullable
     Object run(String body) {

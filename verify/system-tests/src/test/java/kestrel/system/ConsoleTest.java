@@ -102,6 +102,28 @@ class ConsoleTest {
     }
 
     @Test
+    void signingOutSignsOutTheOtherTabsEvenOneThatSleeps() {
+        Runnable signOutElsewhere = () -> browser.whileHidden(() -> {
+            browser.open(url);
+            signIn(cluster.folder.operator());
+            browser.await("#sign-out", "Sign out");
+            browser.run("document.getElementById('sign-out').click()");
+            browser.await("#sign-in", "Sign in");
+        });
+        for (Runnable signOut : List.of(signOutElsewhere, () -> browser.whileFrozen(signOutElsewhere))) {
+            signIn(cluster.folder.operator());
+            browser.await("#verdict", "All 9 processes are live");
+
+            signOut.run();
+
+            browser.await("#sign-in", "Sign in");
+            assertThat(String.valueOf(browser.run("return document.body.textContent + sessionStorage.length")))
+                    .doesNotContain("funds-0")
+                    .endsWith("0");
+        }
+    }
+
+    @Test
     void showsMoneyExactlyAndUsersTextAsText() {
         try (BlockingClient client = connect()) {
             Markets markets = client.markets();

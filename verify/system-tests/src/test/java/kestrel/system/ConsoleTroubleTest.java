@@ -1,5 +1,6 @@
 package kestrel.system;
 
+import kestrel.cluster.ClusterFolder;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -198,9 +199,7 @@ class ConsoleTroubleTest {
             browser.await("#assets", "91,234,567,890.12345678");
             browser.photograph("long-amounts");
 
-            assertThat(browser.run("""
-                    return [...document.querySelectorAll('#assets, #market, #holdings')]
-                        .filter(panel => panel.scrollWidth > panel.clientWidth).map(panel => panel.id).join()""")).isEqualTo("");
+            assertThat(browser.cutTables()).isEmpty();
             assertThat(browser.run("""
                     const lines = cell => {
                       const range = document.createRange();
@@ -208,6 +207,86 @@ class ConsoleTroubleTest {
                       return new Set([...range.getClientRects()].map(box => Math.round(box.top))).size;
                     };
                     return [...document.querySelectorAll('td')].filter(cell => lines(cell) > 1).map(cell => cell.innerText).join()""")).isEqualTo("");
+        }
+    }
+
+    @Test
+    void noTableIsWiderThanItsBoxWithLongStopsAndLabels() throws IOException {
+        try (TestCluster cluster = new TestCluster(dir)) {
+            cluster.succeed("up");
+            cluster.succeed("asset add SHIB --decimals=2");
+            cluster.succeed("pair add SHIB-USD --base=SHIB --quote=USD --tick-size=0.00000001 --lot-size=1");
+            Path money = Files.writeString(
+                    dir.resolve("large.csv"), "account,asset,amount\n1,SHIB,91234567890123456.78\n1,USD,91234567890.12345678\n2,SHIB,250000000\n");
+            cluster.succeed("deposit", "--batch=large", "--file=" + money);
+            Path orders = Files.writeString(dir.resolve("stops.csv"), OrderFile.COLUMNS + """
+                    ,stop_price,stop_limit_price,text_id
+                    0,2,new,1736500000000,SHIB-USD,sell,oco,gtc,0.00002468,250000000,,0.00001234,0.00001233,
+                    0,1,new,9223372036854775806,SHIB-USD,sell,oco,gtc,123.00002468,250000000,,0.00001234,0.00001233,%s
+                    0,1,new,9223372036854775807,SHIB-USD,sell,stop_limit,gtc,0.00001233,1234567890123,,0.00001234,,
+                    """.formatted("W".repeat(48)));
+            cluster.succeed("send", "--file=" + orders);
+            browser.resize(1280, 1400);
+            watch(cluster);
+            browser.enter("#pair", "SHIB-USD");
+            browser.await("#market", "123.00002468 250,000,000");
+            browser.await("#figures", "Open orders 3 ");
+
+            for (String account : List.of("2", "1")) {
+                browser.enter("#account", account);
+                browser.await("#holdings", "Account " + account + " had .*then 0.00001233 250,000,000");
+                for (int width : List.of(1920, 1161, 800, 500, 1280)) {
+                    browser.resize(width, 1400);
+                    assertThat(browser.cutTables()).as("account %s at %d px", account, width).isEmpty();
+                }
+                browser.photograph("long-stops-" + account);
+            }
+        }
+    }
+
+    @Test
+    void anOutageHidesNoHaltAndBreaksNoChart() {
+        try (TestCluster cluster = new TestCluster(dir)) {
+            cluster.upAndFund();
+            cluster.trade(200);
+            cluster.succeed("venue halt");
+            watch(cluster);
+            browser.enter("#pair", "BTC-USD");
+            browser.await("#candles", "\\d");
+            browser.await("#verdict.bad", "the venue is halted");
+            // An outage hides the chart's box, also from an answer that is on its way.
+            browser.run("""
+                    const drawn = (await import('/console/candles.js')).showCandles('BTC-USD');
+                    const box = document.getElementById('candles');
+                    box.hidden = true;
+                    await drawn;
+                    box.hidden = false;""");
+            assertThat(verdictWith("state.processes.forEach(process => process.uptime_ms = null)"))
+                    .contains("reaches no other process", "the venue is halted");
+
+            cluster.handle.processes().kill(List.of("funds-0", "funds-1"));
+            browser.await("#verdict.bad", "Trading has stopped.* As last seen, the venue is halted");
+            cluster.handle.processes().kill(List.of("gateway-0"));
+            browser.await("#verdict.bad", "No news from the gateway. As last seen, the venue is halted");
+        }
+    }
+
+    @Test
+    void aStandbySaysThatTheLiveSiteIsSilent() throws IOException {
+        try (TestCluster live = new TestCluster(dir)) {
+            live.succeed("up");
+            Path out = dir.resolveSibling("standby");
+            live.succeed("standby init", "--out=" + out, "--witness=" + dir.resolveSibling("witness"));
+            try (TestCluster standby = new TestCluster(ClusterFolder.open(out))) {
+                standby.succeed("up");
+                watch(standby);
+                browser.await("#verdict.warn", "This is a standby site.* see the live site's console");
+
+                live.handle.processes().kill(live.folder.names());
+
+                browser.await("#verdict.bad", "^The live site is silent.* This is a standby site");
+                browser.photograph("live-site-silent");
+            }
         }
     }
 

@@ -208,6 +208,16 @@ public final class Rules {
         return reach(Rulebook.V0_8);
     }
 
+    /** A replace may repeat its order's time in force, self-trade choice and {@code max_spend}, and its shard compares them. */
+    public boolean compareRepeatedTerms() {
+        return reach(Rulebook.V0_8);
+    }
+
+    /** While a partition is away, the others have the shards end its expired orders, and trip its makers' limits by value. */
+    public boolean standInForAbsentPartitions() {
+        return reach(Rulebook.V0_8);
+    }
+
     /** A replace that may have been meant for an {@code oco} before its trigger does not move it afterwards. */
     public boolean keepTriggeredOcosInPlace() {
         return reach(Rulebook.V0_8);
@@ -230,6 +240,11 @@ public final class Rules {
 
     /** Funds keeps copies of the payout log's latest records, to mend its witness from. */
     public boolean copyPayoutRecords() {
+        return reach(Rulebook.V0_8);
+    }
+
+    /** A partition takes a halt, a freeze or a revocation while partition 0 is away. */
+    public boolean takeStopgaps() {
         return reach(Rulebook.V0_8);
     }
 

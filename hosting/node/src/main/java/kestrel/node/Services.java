@@ -214,6 +214,9 @@ final class Services implements Agent {
             healthAt = host.nextTick(nowNanos);
             reportHealth();
             host.watchArchive(nowNanos);
+            if (isLive()) {
+                host.reclaimHeap();
+            }
         }
         return Math.min(Math.min(deadline, healthAt), host.snapshot(nowNanos));
     }

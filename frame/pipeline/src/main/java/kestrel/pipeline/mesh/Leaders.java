@@ -16,6 +16,7 @@ import kestrel.protocol.Placement;
 import kestrel.protocol.Rulebook;
 import kestrel.protocol.Venue;
 import kestrel.protocol.VenueReader;
+import kestrel.protocol.operate.Stopgaps;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -155,12 +156,21 @@ public final class Leaders {
                 mesh.speak(VersionRange.from(committed.rulebook()));
                 activeListener.accept(committed.rulebook());
             }
-            venue = committed;
+            venue = venue == null ? committed : Stopgaps.carryOver(venue, committed);
             venueStamp = stamp;
             venueListener.run();
         } else if (!ended && venue != null && committed.version() == venue.version()) {
             // The earliest is the likeliest to have been ordered, whichever partition fails.
             venueStamp = Math.min(venueStamp, stamp);
+        }
+        if (venue != null
+                && committed.listing().history() == venue.listing().history()
+                && committed.stopgaps().latest() > venue.stopgaps().latest()) {
+            Venue known = venue;
+            venue = Stopgaps.carryOver(committed, known);
+            if (venue.isLaterThan(known)) {
+                venueListener.run();
+            }
         }
     }
 

@@ -1,6 +1,5 @@
 package kestrel.console;
 
-import kestrel.replication.site.SiteStatus;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -27,6 +26,7 @@ import kestrel.protocol.Sites;
 import kestrel.protocol.Venue;
 import kestrel.protocol.Words;
 import kestrel.protocol.operate.ListingRules;
+import kestrel.replication.site.SiteStatus;
 import kestrel.web.Json;
 
 /** One round, as the page's JSON for one key. Counts are totals, from which the page makes rates. */

@@ -1,11 +1,11 @@
 package kestrel.console;
 
-import kestrel.replication.site.SiteStatus;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import kestrel.pipeline.health.Vitals;
 import kestrel.pipeline.spec.ProcessSpec;
+import kestrel.replication.site.SiteStatus;
 
 /**
  * The metrics of all processes from one round of polling, from which the web console draws its page.

@@ -1,14 +1,5 @@
 package kestrel.cli.operate;
 
-import kestrel.protocol.operate.ReverseTrade;
-import kestrel.protocol.operate.SetWitness;
-import kestrel.protocol.operate.FinalizeUpgrade;
-import kestrel.protocol.operate.ListAsset;
-import kestrel.protocol.operate.RelistPair;
-import kestrel.protocol.operate.DelistPair;
-import kestrel.protocol.operate.ChangeGuards;
-import kestrel.protocol.operate.SetFees;
-import kestrel.protocol.Standing.Suspended;
 import kestrel.audit.History;
 import kestrel.cli.options.Arguments;
 import kestrel.cli.options.Clients;
@@ -19,14 +10,23 @@ import kestrel.protocol.Key;
 import kestrel.protocol.Listing;
 import kestrel.protocol.Pair;
 import kestrel.protocol.PairState;
+import kestrel.protocol.Standing.Suspended;
 import kestrel.protocol.Venue;
 import kestrel.protocol.client.Accounts;
+import kestrel.protocol.operate.ChangeGuards;
 import kestrel.protocol.operate.Declined;
+import kestrel.protocol.operate.DelistPair;
+import kestrel.protocol.operate.FinalizeUpgrade;
 import kestrel.protocol.operate.IssueKey;
+import kestrel.protocol.operate.ListAsset;
 import kestrel.protocol.operate.ListPair;
 import kestrel.protocol.operate.Operation;
+import kestrel.protocol.operate.RelistPair;
+import kestrel.protocol.operate.ReverseTrade;
+import kestrel.protocol.operate.SetFees;
 import kestrel.protocol.operate.SetPairState;
 import kestrel.protocol.operate.SetReference;
+import kestrel.protocol.operate.SetWitness;
 import kestrel.protocol.operate.WithReference;
 
 /**
@@ -40,8 +40,11 @@ record Aftermath(ClusterFolder folder, BlockingClient client, Venue venue) {
     boolean holds(Operation operation) {
         return switch (operation) {
             case WithReference(ListPair add, long ticks) ->
-                holds(add) && holds(new SetReference(
-                        Arguments.pair(venue.listing(), add.terms().name()).id(), ticks));
+                holds(add)
+                        && holds(new SetReference(
+                                Arguments.pair(venue.listing(), add.terms().name())
+                                        .id(),
+                                ticks));
             case WithReference both -> both.steps(venue.listing()).stream().allMatch(this::holds);
             case SetReference(int pair, long ticks) ->
                 !listed(pair).state().hasEnded() && lastGivenReference(pair) == ticks;
@@ -55,10 +58,10 @@ record Aftermath(ClusterFolder folder, BlockingClient client, Venue venue) {
             case DelistPair(int pair) -> latest(pair).state() == PairState.DELISTED;
             case RelistPair(int pair, long lotUnits, long tickLotUnits) -> {
                 Pair now = latest(pair);
-                yield !now.state().hasEnded() && now.withGrid(lotUnits, tickLotUnits).equals(now);
+                yield !now.state().hasEnded()
+                        && now.withGrid(lotUnits, tickLotUnits).equals(now);
             }
-            case ListPair(Pair terms) ->
-                venue.listing().latestPairs().stream().anyMatch(now -> isListedAs(terms, now));
+            case ListPair(Pair terms) -> venue.listing().latestPairs().stream().anyMatch(now -> isListedAs(terms, now));
             case ListAsset(String name, int decimals) ->
                 venue.listing().assets().stream()
                         .anyMatch(asset -> asset.name().equals(name) && asset.decimals() == decimals);
@@ -102,8 +105,7 @@ record Aftermath(ClusterFolder folder, BlockingClient client, Venue venue) {
     }
 
     private boolean isPaused(int pair) {
-        return listed(pair).protection().breaker().isOn()
-                && client.pauses().containsKey(pair);
+        return listed(pair).protection().breaker().isOn() && client.pauses().containsKey(pair);
     }
 
     private long lastGivenReference(int pair) {

@@ -50,8 +50,9 @@ public final class StandbyFolder {
                     path + " is neither empty nor the folder of the site that this one took over from");
         }
         ownParts(path).forEach(this::requireMovable);
-        List<ProcessSpec> members =
-                plan == null && predecessor != null ? StandbyProcesses.ofOldSite(liveProcesses, predecessor.members()) : StandbyProcesses.mirror(liveProcesses, plan);
+        List<ProcessSpec> members = plan == null && predecessor != null
+                ? StandbyProcesses.ofOldSite(liveProcesses, predecessor.members())
+                : StandbyProcesses.mirror(liveProcesses, plan);
         if (plan == null && predecessor == null && ClusterFile.leavesLoopback(liveProcesses)) {
             throw new CommandException("name the standby's machines with --hosts");
         }

@@ -19,8 +19,8 @@ final class StandbyProcesses {
 
     /** @param given its hosts and ports, or null for free ports on loopback */
     static List<ProcessSpec> mirror(List<ProcessSpec> live, @Nullable ClusterPlan given) {
-        ToIntFunction<Role> count = role -> (int)
-                live.stream().filter(process -> process.role() == role).count();
+        ToIntFunction<Role> count = role ->
+                (int) live.stream().filter(process -> process.role() == role).count();
         ClusterPlan plan = given == null ? new ClusterPlan(Layout.SMALL) : given;
         plan.matching = Math.max(Placement.TWINS, count.applyAsInt(Role.MATCHING));
         plan.gateways = count.applyAsInt(Role.GATEWAY);
@@ -69,7 +69,8 @@ final class StandbyProcesses {
     private static ProcessSpec withUnusedName(ProcessSpec process, List<ProcessSpec> others) {
         String name = IntStream.iterate(0, number -> number + 1)
                 .mapToObj(number -> process.name().replaceFirst("[0-9]+$", Integer.toString(number)))
-                .filter(candidate -> others.stream().noneMatch(other -> other.name().equals(candidate)))
+                .filter(candidate ->
+                        others.stream().noneMatch(other -> other.name().equals(candidate)))
                 .findFirst()
                 .orElseThrow();
         return new ProcessSpec(

@@ -1,6 +1,5 @@
 package kestrel.operations;
 
-import java.util.stream.Stream;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -12,6 +11,7 @@ import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import kestrel.audit.History;
 import kestrel.cluster.ArchivePlace;
 import kestrel.cluster.ClusterFolder;

@@ -1,6 +1,5 @@
 package kestrel.system;
 
-import kestrel.cluster.ClusterFolder;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -12,6 +11,7 @@ import java.util.Objects;
 import kestrel.cli.Invocation;
 import kestrel.cli.input.OrderFile;
 import kestrel.client.BlockingClient;
+import kestrel.cluster.ClusterFolder;
 import kestrel.cluster.Credential;
 import kestrel.cluster.injection.InjectedFault;
 import kestrel.log.Folder;
@@ -217,9 +217,11 @@ class ConsoleTroubleTest {
             cluster.succeed("asset add SHIB --decimals=2");
             cluster.succeed("pair add SHIB-USD --base=SHIB --quote=USD --tick-size=0.00000001 --lot-size=1");
             Path money = Files.writeString(
-                    dir.resolve("large.csv"), "account,asset,amount\n1,SHIB,91234567890123456.78\n1,USD,91234567890.12345678\n2,SHIB,250000000\n");
+                    dir.resolve("large.csv"),
+                    "account,asset,amount\n1,SHIB,91234567890123456.78\n1,USD,91234567890.12345678\n2,SHIB,250000000\n");
             cluster.succeed("deposit", "--batch=large", "--file=" + money);
-            Path orders = Files.writeString(dir.resolve("stops.csv"), OrderFile.COLUMNS + """
+            Path orders =
+                    Files.writeString(dir.resolve("stops.csv"), OrderFile.COLUMNS + """
                     ,stop_price,stop_limit_price,text_id
                     0,2,new,1736500000000,SHIB-USD,sell,oco,gtc,0.00002468,250000000,,0.00001234,0.00001233,
                     0,1,new,9223372036854775806,SHIB-USD,sell,oco,gtc,123.00002468,250000000,,0.00001234,0.00001233,%s
@@ -237,7 +239,9 @@ class ConsoleTroubleTest {
                 browser.await("#holdings", "Account " + account + " had .*then 0.00001233 250,000,000");
                 for (int width : List.of(1920, 1161, 800, 500, 1280)) {
                     browser.resize(width, 1400);
-                    assertThat(browser.cutTables()).as("account %s at %d px", account, width).isEmpty();
+                    assertThat(browser.cutTables())
+                            .as("account %s at %d px", account, width)
+                            .isEmpty();
                 }
                 browser.photograph("long-stops-" + account);
             }

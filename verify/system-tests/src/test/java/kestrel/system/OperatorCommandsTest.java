@@ -1,11 +1,5 @@
 package kestrel.system;
 
-import kestrel.protocol.operate.RelistPair;
-import kestrel.protocol.operate.ListPair;
-import kestrel.protocol.operate.DelistPair;
-import kestrel.protocol.operate.BreakerChange;
-import kestrel.protocol.operate.ChangeGuards;
-import kestrel.protocol.operate.SetFees;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -39,9 +33,15 @@ import kestrel.pipeline.spec.Setting;
 import kestrel.protocol.Key;
 import kestrel.protocol.Pair;
 import kestrel.protocol.PairState;
+import kestrel.protocol.operate.BreakerChange;
+import kestrel.protocol.operate.ChangeGuards;
+import kestrel.protocol.operate.DelistPair;
 import kestrel.protocol.operate.IssueKey;
+import kestrel.protocol.operate.ListPair;
 import kestrel.protocol.operate.Operation;
+import kestrel.protocol.operate.RelistPair;
 import kestrel.protocol.operate.Remark;
+import kestrel.protocol.operate.SetFees;
 import kestrel.protocol.operate.SetFrozen;
 import kestrel.protocol.operate.SetPairState;
 import kestrel.protocol.operate.SetReference;

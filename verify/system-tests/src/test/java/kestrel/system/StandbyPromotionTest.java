@@ -1,14 +1,14 @@
 package kestrel.system;
 
-import kestrel.pipeline.Store;
-import kestrel.cluster.ClusterFolder;
-import java.util.stream.Stream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.stream.Stream;
 import kestrel.bucket.BucketSpec;
+import kestrel.cluster.ClusterFolder;
+import kestrel.pipeline.Store;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -62,7 +62,10 @@ class StandbyPromotionTest extends StandbyFixture {
     @Test
     void lostTradesAreMadeAgainFromABackupIfTheArchiveHasNoCheckpoints() throws IOException {
         try (TestCluster first = new TestCluster(
-                files.resolve("first"), "--set=archive_funds_days=0", "--set=funds_segment_bytes=65536", "--set=snapshot_interval_ms=1000")) {
+                files.resolve("first"),
+                "--set=archive_funds_days=0",
+                "--set=funds_segment_bytes=65536",
+                "--set=snapshot_interval_ms=1000")) {
             first.upAndFund();
             try (TestCluster second = addStandby(first, files.resolve("second"))) {
                 first.succeed("pair add FRESH --base=ETH --quote=USD --tick-size=1 --lot-size=1");

@@ -501,7 +501,8 @@ class PayoutTest {
     void aSecondRestoreDoesNotInheritTheRightToBookByHand() {
         Site site = new Site().witnessed().restoredAs(7);
         assertThat(site.operate(new SetWitness("/new", 5))).isEmpty();
-        assertThat(site.restoredAs(8).operate(new ClaimWitness(History.UNKNOWN))).isEmpty();
+        assertThat(site.restoredAs(8).operate(new ClaimWitness(History.UNKNOWN)))
+                .isEmpty();
 
         assertThat(site.pay("w", OUT)).isEqualTo(refused(Reason.VENUE_HALTED));
     }

@@ -26,7 +26,8 @@ public record FailedRow(Digest reference, long contents, long row, long account,
         out.varint(rows.size());
         FailedRow last = null;
         for (FailedRow failed : rows) {
-            boolean isNewBatch = last == null || !failed.reference.equals(last.reference) || failed.contents != last.contents;
+            boolean isNewBatch =
+                    last == null || !failed.reference.equals(last.reference) || failed.contents != last.contents;
             out.flag(isNewBatch);
             if (isNewBatch) {
                 out.i64(failed.reference.high()).i64(failed.reference.low()).i64(failed.contents);

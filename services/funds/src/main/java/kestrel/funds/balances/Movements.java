@@ -99,7 +99,12 @@ public final class Movements {
     }
 
     public void failOnRecord(int batch, Reason reason, long account) {
-        state.payouts.enqueue(new FailedRow(state.batches.id(batch), state.batches.contents(batch).high(), state.batches.nextRow(batch), account, reason));
+        state.payouts.enqueue(new FailedRow(
+                state.batches.id(batch),
+                state.batches.contents(batch).high(),
+                state.batches.nextRow(batch),
+                account,
+                reason));
         state.batches.failRow(batch, reason);
     }
 

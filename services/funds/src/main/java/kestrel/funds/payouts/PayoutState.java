@@ -1,6 +1,5 @@
 package kestrel.funds.payouts;
 
-import kestrel.protocol.Asset;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
@@ -10,6 +9,7 @@ import java.util.function.LongConsumer;
 import java.util.function.LongPredicate;
 import java.util.stream.Collectors;
 import kestrel.funds.payouts.EarlierAnswers.Mark;
+import kestrel.protocol.Asset;
 import kestrel.protocol.Decoder;
 import kestrel.protocol.Encoder;
 import kestrel.protocol.History;

@@ -38,6 +38,7 @@ public final class FolderDisk implements Disk {
     private final boolean zeroesUnreadable;
     private final boolean isWitness;
     private volatile @Nullable Boolean directWritesFit;
+    private long sparedBytes;
 
     public FolderDisk(Path root) {
         this(root, Set.of(READ, WRITE), true, false);
@@ -98,6 +99,14 @@ public final class FolderDisk implements Disk {
         return new FolderDisk(root, Set.of(READ, WRITE), false, false);
     }
 
+    /** For background work. A write fails if it would leave the device less than so many bytes, which the services need. */
+    public static FolderDisk sparing(Path root, long sparedBytes) {
+        FolderDisk disk = new FolderDisk(root);
+        disk.sparedBytes = sparedBytes;
+        disk.directWritesFit = false;
+        return disk;
+    }
+
     /** As {@link Files#createDirectories}, but each new name survives power loss. */
     public static void createFolders(Path folder, FileAttribute<?>... attributes) throws IOException {
         if (!Files.isDirectory(folder)) {
@@ -112,7 +121,7 @@ public final class FolderDisk implements Disk {
     public DiskFile open(String path) {
         Path file = resolve(path);
         try {
-            return new ChannelFile(file, FileChannel.open(file, openOptions), syncs, zeroesUnreadable);
+            return spare(new ChannelFile(file, FileChannel.open(file, openOptions), syncs, zeroesUnreadable));
         } catch (IOException e) {
             throw failed("open", file, e);
         }
@@ -137,8 +146,8 @@ public final class FolderDisk implements Disk {
             synchronized (this) {
                 createFolders(Objects.requireNonNull(file.getParent()));
             }
-            return new ChannelFile(
-                    file, FileChannel.open(file, READ, WRITE, CREATE, TRUNCATE_EXISTING), syncs, zeroesUnreadable);
+            return spare(new ChannelFile(
+                    file, FileChannel.open(file, READ, WRITE, CREATE, TRUNCATE_EXISTING), syncs, zeroesUnreadable));
         } catch (IOException e) {
             throw failed("create", file, e);
         }
@@ -318,6 +327,10 @@ public final class FolderDisk implements Disk {
     @Override
     public long capacityBytes() {
         return nearestFolder().getTotalSpace();
+    }
+
+    private DiskFile spare(DiskFile file) {
+        return sparedBytes == 0 ? file : new SparingFile(file, this, sparedBytes);
     }
 
     private File nearestFolder() {

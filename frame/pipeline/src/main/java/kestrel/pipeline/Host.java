@@ -82,6 +82,7 @@ public final class Host {
     private long snapshotStallNanos;
     private long untakenStallNanos;
     private boolean shortOfDisk;
+    private boolean isDeviceNearlyLow;
     private boolean refusesForDisk;
     private long roomForRefusals = DiskUse.AMPLE;
     private boolean stalled;
@@ -215,6 +216,7 @@ public final class Host {
                 disk.capacityBytes(),
                 tuning());
         roomForRefusals = use.roomForRefusals();
+        isDeviceNearlyLow = use.freeBytes() / 2 < tuning().get(Setting.DISK_RESERVE_BYTES);
         return use;
     }
 
@@ -307,7 +309,7 @@ public final class Host {
      * anyway. Another's full disk is no reason: trimming here would not help it, and the backup may be what lets its archive shrink.
      */
     boolean isHeld() {
-        return !holders.isEmpty() && !shortOfDisk && !isNearItsShareOfDisk();
+        return !holders.isEmpty() && !shortOfDisk && !isDeviceNearlyLow && !isNearItsShareOfDisk();
     }
 
     /** Orders are refused at the share itself, and trimming takes a while to give the room back. */

@@ -4,11 +4,10 @@ import java.nio.file.Path;
 import java.util.List;
 import kestrel.cluster.ArchivePlace;
 import kestrel.cluster.CommandException;
-import kestrel.cluster.DurableFiles;
-import kestrel.log.Block;
 import kestrel.log.Cursor;
-import kestrel.log.Entry;
+import kestrel.log.DiskCopy;
 import kestrel.log.Folder;
+import kestrel.log.SegmentCopies;
 import kestrel.log.Segments;
 import kestrel.pipeline.spec.ServiceNames;
 import kestrel.pipeline.stream.StreamSpec;
@@ -23,8 +22,6 @@ import org.jspecify.annotations.Nullable;
  * backup they start from their first entries, which the archive has.
  */
 final class AbsentPartitions {
-    private static final int READ_BYTES = 1 << 20;
-
     private final Site site;
     private final List<String> services;
     private final @Nullable Earlier earlier;
@@ -57,12 +54,12 @@ final class AbsentPartitions {
     }
 
     /** Returns false if the partition has none, and starts from nothing. */
-    boolean copySnapshot(String service, Path backup) {
+    boolean copySnapshot(String service, Folder backup) {
         if (earlier == null || !earlier.part(service).hasSnapshot()) {
             return false;
         }
         String snapshot = Manifest.snapshotPath(earlier.root, service);
-        DurableFiles.copy(earlier.path.resolve(snapshot), backup.resolve(snapshot));
+        DiskCopy.copy(earlier.root.disk(), snapshot, backup.disk(), snapshot);
         return true;
     }
 
@@ -82,7 +79,8 @@ final class AbsentPartitions {
         Cursor ordered = Cursor.START;
         if (earlier != null) {
             Manifest.Part part = earlier.part(service);
-            readFiles(BackupCheck.segments(earlier.root, part), from, part.end().position(), service, sink);
+            new BackedUpFunds(earlier.path, earlier.root, List.of(new ArchivePlace(site.folder).open()))
+                    .read(part, from, sink);
             next[0] = part.end();
             ordered = earlier.manifest.orderPart().map(Manifest.Part::end).orElse(Cursor.START);
         }
@@ -116,15 +114,9 @@ final class AbsentPartitions {
     }
 
     private static void readFiles(Segments files, Cursor from, long end, String service, Backup.Sink sink) {
-        Block block = new Block(0);
-        Entry entry = new Entry();
-        for (Cursor at = from; at.position() < end; ) {
-            if (!block.holds(at.position()) && !files.readAfter(at, Long.MAX_VALUE, READ_BYTES, block)) {
-                throw lacking(service, at.position());
-            }
-            entry.read(block, at.position());
-            at = new Cursor(entry.end(), entry.chain());
-            sink.take(entry.stamp(), entry.payload(), at);
+        Cursor reached = BackedUpFunds.read(new SegmentCopies(List.of(files)), from, end, Long.MAX_VALUE, sink);
+        if (reached.position() < end) {
+            throw lacking(service, reached.position());
         }
     }
 

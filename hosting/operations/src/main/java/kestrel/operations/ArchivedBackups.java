@@ -36,8 +36,8 @@ import kestrel.replication.watch.BackupPins;
 import kestrel.runtime.FolderDisk;
 
 /**
- * Takes backups into an archive, and out of it again. They hold snapshots and the short stretches of log between them, and leave the
- * rest to the archive, so their size does not depend on the venue's age.
+ * Takes backups into an archive, and out of it again. They hold snapshots, and of the logs between those only short stretches that
+ * the archive lacks. So their size depends neither on the venue's age nor on any lag.
  */
 public final class ArchivedBackups {
     /** Not the folder that they are stored in, or one whose upload was cut short would look finished on its host. */
@@ -72,7 +72,14 @@ public final class ArchivedBackups {
         String name = BackupShelf.name(now);
         String folder = archive.canChangeFiles() ? Archive.BACKUPS : UPLOADS;
         Path written = place.staged(folder + "/" + name);
-        Item taken = new Item(BackupShelf.path(name), Backup.copy(site, written, null, archive));
+        Item taken;
+        try {
+            taken = new Item(BackupShelf.path(name), copy(site, written, archive));
+        } catch (RuntimeException e) {
+            // What a killed process left may be what keeps this one from fitting.
+            BackupPruning.dropAbandoned(place.staged(folder), pathsOf(finishedInFolder(archive), place));
+            throw e;
+        }
         BackupShelf shelf = new BackupShelf(archive);
         place.bucket().ifPresent(bucket -> {
             try {
@@ -89,10 +96,26 @@ public final class ArchivedBackups {
         BackupShelf.expired(finished, now, site.folder.spec().tuning()).stream()
                 .filter(old -> !old.equals(taken))
                 .forEach(old -> BackupPruning.drop(place.staged(old.path())));
-        BackupPruning.dropAbandoned(
-                place.staged(folder),
-                finished.stream().map(kept -> place.staged(kept.path())).toList());
+        BackupPruning.dropAbandoned(place.staged(folder), pathsOf(finished, place));
         return taken.manifest();
+    }
+
+    private static List<Item> finishedInFolder(Disk archive) {
+        return archive.canChangeFiles() ? new BackupShelf(archive).finished() : List.of();
+    }
+
+    private static List<Path> pathsOf(List<Item> backups, ArchivePlace place) {
+        return backups.stream().map(kept -> place.staged(kept.path())).toList();
+    }
+
+    /** The logs are held for as long as a site is open. Without a record of requests, only that keeps them until they are pinned. */
+    private static Manifest copy(Site site, Path path, Disk archive) {
+        if (site.folder.spec().tuning().recordMicros() == 0) {
+            return Backup.copy(site, path, null, archive);
+        }
+        try (Site reader = new Site(site.cluster, site.timeout())) {
+            return Backup.copy(reader, path, null, archive);
+        }
     }
 
     /** Copies those in this host's folder to a bucket that lacks them. */
@@ -219,11 +242,11 @@ public final class ArchivedBackups {
         }
     }
 
-    /** Has funds keep the log that follows them. Members that do not answer hear of it from the others. */
+    /** Has funds keep the log that they leave to the archive, and that follows them. Members that do not answer hear of it from the others. */
     static void pin(Site site, List<String> twins, List<Manifest> finished) {
         boolean hasOrderLog = site.survey().wiring().hasOrderLog();
         BackupPins pins = new BackupPins(finished.stream()
-                .flatMap(backup -> twins.stream().flatMap(twin -> pins(twin, backup, Manifest.Part::end, hasOrderLog)))
+                .flatMap(backup -> twins.stream().flatMap(twin -> pins(twin, backup, Manifest.Part::archivedFrom, hasOrderLog)))
                 .toList());
         site.await("funds to keep what follows the backup", () -> {
             ClusterSurvey survey = site.survey();

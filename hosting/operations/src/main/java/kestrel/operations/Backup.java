@@ -1,9 +1,11 @@
 package kestrel.operations;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashSet;
@@ -67,8 +69,11 @@ public final class Backup {
     private final Folder root;
     private final Wiring wiring;
     private final int partitions;
-    /** The archive that the backup is written into, if it is. */
-    private @Nullable Disk archive;
+    /** Null unless the backup is written into one. */
+    private final @Nullable TargetArchive archive;
+
+    /** Whether the funds members may have trimmed what follows the lanes' snapshots. */
+    private boolean hasWaited;
 
     private @Nullable AbsentPartitions absent;
     /** An absent partition may have acknowledged more after this. */
@@ -79,13 +84,18 @@ public final class Backup {
     private final List<Manifest.Part> parts = new ArrayList<>();
 
     Backup(Site site, Path path) {
+        this(site, path, null);
+    }
+
+    private Backup(Site site, Path path, @Nullable Disk target) {
         this.site = site;
         this.path = path;
         wiring = site.survey().wiring();
         partitions = wiring.venue().listing().partitions();
         requireSamePartitions(wiring);
         DurableFiles.createEmpty(path, DurableFiles.PRIVATE_FOLDER);
-        root = new Folder(new FolderDisk(path), "", site.folder.file().id());
+        root = new Folder(BackupRoom.diskFor(path, site.folder, target != null), "", site.folder.file().id());
+        archive = target == null ? null : new TargetArchive(target, site.folder.spec(), wiring.venue().rulebook());
     }
 
     /**
@@ -115,7 +125,7 @@ public final class Backup {
         return manifest;
     }
 
-    /** Tells the cluster nothing. With an archive, in which the path must lie, it leaves out the keys and what that has of the ledger. */
+    /** Tells the cluster nothing. With an archive, in which the path must lie, it leaves out the keys and what that has of the logs. */
     static Manifest copy(Site site, Path path, @Nullable Path earlier, @Nullable Disk archive) {
         List<Integer> present = new ArrayList<>();
         site.await("funds leaders", () -> {
@@ -140,13 +150,15 @@ public final class Backup {
 
     private static Manifest copy(
             Site site, Path path, @Nullable Path earlier, @Nullable Disk archive, @Nullable AbsentPartitions absent) {
-        Backup backup = new Backup(site, path);
-        backup.archive = archive;
+        Backup backup = new Backup(site, path, archive);
         backup.absent = absent;
         List<Integer> present = backup.wiring.groups().stream()
                 .filter(group -> !backup.isAbsent(ServiceNames.funds(group)))
                 .toList();
         return backup.orDelete(() -> {
+            if (archive != null) {
+                backup.outwaitLag();
+            }
             backup.fetchSnapshots((_, _) -> true);
             if (earlier != null) {
                 backup.reuseLedger(earlier);
@@ -199,17 +211,39 @@ public final class Backup {
             return work.get();
         } catch (RuntimeException e) {
             DurableFiles.discard(path);
-            throw e instanceof Overtaken || e instanceof Violation || e instanceof Unreadable
+            throw e instanceof Overtaken
+                            || e instanceof Violation
+                            || e instanceof Unreadable
+                            || e instanceof UncheckedIOException
                     ? new CommandException("the backup could not be finished: " + e.getMessage(), e)
                     : e;
         }
     }
 
+    /**
+     * The lanes' logs between settlement's snapshot and their own would have to be copied, and they are as long as settlement's lag. So
+     * after a long one this takes the lanes' snapshots first, and waits until settlement's has come near them. It holds no log meanwhile.
+     */
+    private void outwaitLag() {
+        List<String> lanes = IntStream.range(0, wiring.venue().listing().lanes())
+                .mapToObj(wiring::service)
+                .toList();
+        SettlementLag lag = new SettlementLag(site, lanes);
+        if (lag.isLong()) {
+            fetchSnapshots(lanes, (_, _) -> true);
+            lag.awaitNear(lanes.stream().map(this::header).toList());
+            hasWaited = true;
+        }
+    }
+
     /** Takes each service's newest snapshot that is usable, after asking every process to trim nothing. */
     void fetchSnapshots(BiPredicate<String, SnapshotHeader> usable) {
-        ClusterSurvey survey = site.holdLogs();
-        Progress progress = new Progress("copying snapshots", survey.holders().size());
-        for (String service : survey.holders().keySet()) {
+        fetchSnapshots(site.holdLogs().holders().keySet(), usable);
+    }
+
+    private void fetchSnapshots(Collection<String> services, BiPredicate<String, SnapshotHeader> usable) {
+        Progress progress = new Progress("copying snapshots", services.size());
+        for (String service : services) {
             for (int attempt = 1; !headers.containsKey(service); attempt++) {
                 try {
                     fetchSnapshot(site.survey(), service, usable);
@@ -270,10 +304,9 @@ public final class Backup {
         return manifest;
     }
 
-    /** Goes back to the start of a shard's log unless the archive is seen to reach the cursor, so that the record of orders gets no hole. */
+    /** Goes back in a shard's log unless the archive is seen to reach the cursor, so that the record of orders gets no hole. */
     private Cursor unarchived(String shard, Cursor needed) {
-        Segments archived = archive == null ? null : new Segments(new Folder(archive, shard, root.clusterId()));
-        if (archived != null && archived.fileEnd(Long.MAX_VALUE) >= needed.position()) {
+        if (archive != null && archive.log(shard).fileEnd(Long.MAX_VALUE) >= needed.position()) {
             return needed;
         }
         ClusterSurvey.Copy twin = furthest(site.survey(), shard);
@@ -286,15 +319,15 @@ public final class Backup {
                                 new Encoder().text(shard).varint(0),
                                 Rebuilds::trimmedTo)
                         .orElse(needed);
-        return earliest(List.of(start, needed));
+        Cursor logStart = earliest(List.of(start, needed));
+        return archive == null ? logStart : archive.joining(shard, logStart, needed);
     }
 
     /** The start of the last segment that the archive, or what has been reused, has before the snapshot. */
     private Cursor ledgerStart() {
-        Segments had = new Segments(
-                archive == null
-                        ? Manifest.in(root, Store.logPath(ServiceNames.SETTLEMENT))
-                        : new Folder(archive, ArchivePlace.LEDGER, root.clusterId()));
+        Segments had = archive == null
+                ? new Segments(Manifest.in(root, Store.logPath(ServiceNames.SETTLEMENT)))
+                : archive.log(ArchivePlace.LEDGER);
         return had.starts().headSet(header(ServiceNames.SETTLEMENT).output().position(), true).reversed().stream()
                 .flatMap(start -> Stream.ofNullable(had.startCursor(start)))
                 .findFirst()
@@ -309,7 +342,7 @@ public final class Backup {
 
     private void fetchSnapshot(ClusterSurvey survey, String service, BiPredicate<String, SnapshotHeader> usable) {
         boolean isThere = (absent != null && absent.includes(service))
-                ? absent.copySnapshot(service, path)
+                ? absent.copySnapshot(service, root)
                 : fetchNewest(survey, service, usable);
         if (isThere) {
             headers.put(service, SnapshotFile.header(root, Manifest.snapshotPath(root, service)));
@@ -367,23 +400,30 @@ public final class Backup {
         Cursor from = earliest(needed);
         FeedbackCursors feedback = new FeedbackCursors(own.inputs());
         BatchReader batch = new BatchReader();
-        try (LogFiles files = open(service, from, true)) {
+        Sink follow = (_, payload, after) -> {
+            if (after.position() > own.output().position()) {
+                batch.read(payload, feedback);
+            }
+        };
+        Cursor filesStart = archive == null || isAbsent(service)
+                ? from
+                : archive.leave(service, from, prefix.end(), stamp, follow);
+        try (LogFiles files = open(service, filesStart, true)) {
             Sink sink = (entryStamp, payload, after) -> {
                 files.copy(entryStamp, payload, after);
-                if (after.position() > own.output().position()) {
-                    batch.read(payload, feedback);
-                }
+                follow.take(entryStamp, payload, after);
             };
             if (absent != null && absent.includes(service)) {
                 long last = absent.read(input, from, prefix.end(), stamp, sink);
                 absentAfter = Math.min(absentAfter, Math.max(last, own.stamp()));
             } else {
-                read(service, from, prefix.end(), stamp, sink);
+                int lane = hasWaited ? StreamSpec.WHOLE_WITH_ARCHIVE : StreamSpec.WHOLE;
+                read(site, service, lane, filesStart, prefix.end(), stamp, sink);
             }
             prefix.tail().stream()
                     .filter(held -> held.stamp() <= stamp)
                     .forEach(held -> sink.take(held.stamp(), new Decoder().wrap(held.payload()), held.after()));
-            parts.addFirst(new Manifest.Part(service, withSnapshot.contains(service), from, files.end()));
+            parts.addFirst(new Manifest.Part(service, withSnapshot.contains(service), from, filesStart, files.end()));
         }
         return feedback;
     }

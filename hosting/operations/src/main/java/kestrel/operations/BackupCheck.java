@@ -5,6 +5,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
+import kestrel.cluster.ArchivePlace;
 import kestrel.cluster.ClusterFolder;
 import kestrel.cluster.CommandException;
 import kestrel.cluster.FolderEdits;
@@ -29,20 +30,25 @@ final class BackupCheck {
 
     private BackupCheck() {}
 
-    /** Why the backup in a folder cannot be restored, whatever the archives hold. */
+    /** Why the backup in a folder cannot be restored, whatever the archives hold of what follows it. */
     static Optional<String> damage(Path backup) {
         try {
-            var _ = requireSound(FolderEdits.saved(backup));
+            ClusterFolder saved = FolderEdits.saved(backup);
+            Manifest manifest = requireSound(saved);
+            new BackedUpFunds(backup, rootOf(saved), ArchivePlace.notedIn(saved).values()).requireArchived(manifest);
             return Optional.empty();
         } catch (CommandException | ForeignDataException | UncheckedIOException e) {
             return Optional.of(String.valueOf(e.getMessage()));
         }
     }
 
-    /** Reads every byte. */
+    private static Folder rootOf(ClusterFolder saved) {
+        return new Folder(FolderDisk.readOnly(saved.path()), "", saved.file().id());
+    }
+
+    /** Reads every byte of its own. */
     static Manifest requireSound(ClusterFolder saved) {
-        Folder root =
-                new Folder(FolderDisk.readOnly(saved.path()), "", saved.file().id());
+        Folder root = rootOf(saved);
         Manifest manifest = Manifest.read(saved.path(), root);
         requireWhole(saved.path(), root, manifest);
         FolderEdits.requireRestorable(saved, !manifest.isInArchive());
@@ -67,16 +73,21 @@ final class BackupCheck {
             Cursor end = header.output();
             if (part.hasSnapshot()
                     && !end.equals(part.end())
+                    && !(part.leavesToArchive(end) && end.position() >= part.start().position())
                     && segments(root, part).prove(end, Long.MAX_VALUE, READ_BYTES, new Block(READ_BYTES))
                             != Proof.GENUINE) {
-                throw new CommandException("the backup's " + part.service()
-                        + " snapshot does not fit its log, which is of another history; use another backup");
+                throw misfit(part);
             }
             if (header.stamp() > manifest.stamp() || passesFunds(part, header, manifest)) {
                 throw new CommandException(
                         "the backup's " + part.service() + " snapshot is ahead of its funds logs; use another backup");
             }
         }
+    }
+
+    static CommandException misfit(Manifest.Part part) {
+        return new CommandException("the backup's " + part.service()
+                + " snapshot does not fit its log, which is of another history; use another backup");
     }
 
     /** A lane's stamp does not tell, since it also passes entries that have nothing for it. */
@@ -114,7 +125,7 @@ final class BackupCheck {
             throw new CommandException(
                     "the backup's snapshot of " + part.service() + " cannot be used: " + e.getMessage(), e);
         }
-        Cursor reached = segments(root, part).scan(part.start(), Long.MAX_VALUE, new Block(READ_BYTES));
+        Cursor reached = segments(root, part).scan(part.filesStart(), Long.MAX_VALUE, new Block(READ_BYTES));
         if (!reached.equals(part.end())) {
             throw new CommandException(
                     "the backup's " + part.service() + " log is damaged at position " + reached.position());

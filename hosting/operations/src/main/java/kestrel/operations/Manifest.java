@@ -41,10 +41,31 @@ public record Manifest(
         List<LedgerFile> earlierLedger,
         Map<String, Inventory> inventories) {
     static final String FILE = "manifest";
-    private static final int VERSION = 3;
+    private static final int VERSION = 4;
 
-    /** One service: a stretch of its log and, unless it starts from nothing, a snapshot. */
-    record Part(String service, boolean hasSnapshot, Cursor start, Cursor end) {}
+    /** Of a backup that has all of its funds logs, which earlier releases can restore too. */
+    private static final int WHOLE_LOGS_VERSION = 3;
+
+    /**
+     * One service: a stretch of its log and, unless it starts from nothing, a snapshot.
+     *
+     * @param filesStart where the backup's own files of it begin. A funds log may leave what comes before to the archive
+     */
+    record Part(String service, boolean hasSnapshot, Cursor start, Cursor filesStart, Cursor end) {
+        Part(String service, boolean hasSnapshot, Cursor start, Cursor end) {
+            this(service, hasSnapshot, start, start, end);
+        }
+
+        /** Whether only the archive has the entries that follow a cursor in the stretch. */
+        boolean leavesToArchive(Cursor cursor) {
+            return cursor.position() < filesStart.position();
+        }
+
+        /** From where a restore reads the archive. */
+        Cursor archivedFrom() {
+            return leavesToArchive(start) ? start : end;
+        }
+    }
 
     record LedgerFile(long start, long end) {}
 
@@ -143,11 +164,19 @@ public record Manifest(
         return new Manifest(
                 stamp,
                 version == 1 ? stamp : in.i64(),
-                in.list(part -> new Part(part.text(), part.flag(), Cursor.read(part), Cursor.read(part))),
+                in.list(part -> readPart(part, version)),
                 version >= 3 && in.flag(),
                 // Earlier releases neither write nor read the rest.
                 in.hasRemaining() ? in.list(file -> new LedgerFile(file.varint(), file.varint())) : List.of(),
                 readInventories(in));
+    }
+
+    private static Part readPart(Decoder in, long version) {
+        String service = in.text();
+        boolean hasSnapshot = in.flag();
+        Cursor start = Cursor.read(in);
+        Cursor end = Cursor.read(in);
+        return new Part(service, hasSnapshot, start, version > WHOLE_LOGS_VERSION ? Cursor.read(in) : start, end);
     }
 
     private static Map<String, Inventory> readInventories(Decoder in) {
@@ -160,16 +189,20 @@ public record Manifest(
     }
 
     void write(Folder root) {
+        boolean hasWholeLogs = parts.stream().noneMatch(part -> part.leavesToArchive(part.start()));
         RecordFile.replace(
                 root,
                 FILE,
                 new Encoder()
-                        .varint(VERSION)
+                        .varint(hasWholeLogs ? WHOLE_LOGS_VERSION : VERSION)
                         .i64(stamp)
                         .i64(wholeStamp)
                         .list(parts, (part, out) -> {
                             part.start().write(out.text(part.service()).flag(part.hasSnapshot()));
                             part.end().write(out);
+                            if (!hasWholeLogs) {
+                                part.filesStart().write(out);
+                            }
                         })
                         .flag(isInArchive)
                         .list(

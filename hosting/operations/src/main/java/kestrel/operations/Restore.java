@@ -64,6 +64,7 @@ public final class Restore {
     private final ClusterFolder saved;
     private final Folder root;
     private final Manifest manifest;
+    private final BackedUpFunds backedUpFunds;
     private final EarlierRecord record;
     private final ArchivedLogs archived;
     private final ArchivedLogs.Reach reach;
@@ -90,6 +91,8 @@ public final class Restore {
         if (archives.isEmpty() || manifest.isInArchive()) {
             known.putAll(ArchivePlace.notedIn(saved));
         }
+        backedUpFunds = new BackedUpFunds(backup, root, known.values());
+        backedUpFunds.requireArchived(manifest);
         record = new EarlierRecord(manifest, saved.file(), new InheritanceFile(saved).overEach(known));
         record.requireLedger();
         archived = new ArchivedLogs(archives, root.clusterId());
@@ -201,7 +204,7 @@ public final class Restore {
 
     private void fill(ClusterFolder folder, Rehoming rehoming, Set<String> keptKeys, boolean drill) {
         Venue venue;
-        try (RestoredFunds funds = new RestoredFunds(backup, manifest, archived, reach, folder)) {
+        try (RestoredFunds funds = new RestoredFunds(backedUpFunds, manifest, archived, reach, folder)) {
             funds.replay();
             ClusterFolder grown = FolderEdits.withPartitions(saved, funds.addedMembers());
             rehoming.requireKnown(grown.members());

@@ -38,7 +38,7 @@ import kestrel.state.ReplicatedMachine;
  * fork.
  */
 final class RestoredFunds implements AutoCloseable {
-    private final Path backup;
+    private final BackedUpFunds backup;
     private final Manifest manifest;
     private final ArchivedLogs archived;
     private final ArchivedLogs.Reach reach;
@@ -50,7 +50,7 @@ final class RestoredFunds implements AutoCloseable {
     private final SortedMap<Integer, List<Enrolment>> added = new TreeMap<>();
 
     RestoredFunds(
-            Path backup, Manifest manifest, ArchivedLogs archived, ArchivedLogs.Reach reach, ClusterFolder folder) {
+            BackedUpFunds backup, Manifest manifest, ArchivedLogs archived, ArchivedLogs.Reach reach, ClusterFolder folder) {
         this.backup = backup;
         this.manifest = manifest;
         this.archived = archived;
@@ -63,7 +63,7 @@ final class RestoredFunds implements AutoCloseable {
         for (int partition = 0; partition < spec.partitions(); partition++) {
             Manifest.Part part = manifest.parts().get(partition);
             String member = spec.members(partition).getFirst();
-            LogFiles.copyService(backup, part.service(), folder.dataDir(member), 0, spec.id());
+            backup.copy(part, folder.dataDir(member), spec.tuning());
             open(partition, member);
             goOn(partition, part.start());
         }
@@ -82,7 +82,7 @@ final class RestoredFunds implements AutoCloseable {
     Origin replayOrderLog(long afterStamp, long history) {
         String member = folder.spec().members(ClusterSpec.ORDER).getFirst();
         manifest.orderPart()
-                .ifPresent(part -> LogFiles.copyService(backup, part.service(), folder.dataDir(member), 0, spec.id()));
+                .ifPresent(part -> backup.copy(part, folder.dataDir(member), spec.tuning()));
         open(ServiceNames.ORDER, member, OrderMachine::new);
         if (reach.stretches().containsKey(ClusterSpec.ORDER)) {
             extend(logs.size() - 1, ClusterSpec.ORDER, reach.stamp());

@@ -105,12 +105,20 @@ public record BackupPins(List<Pin> pins) {
         }
         Stream.of(all, archived)
                 .forEach(ends -> ends.reversed().stream().limit(KEPT).forEach(kept::add));
-        Set<String> wanted = new HashSet<>(Set.of(STARTS + ELSEWHERE));
+        Set<String> wanted = new HashSet<>();
         pins.stream()
-                .filter(pin -> kept.contains(pin.end(partition, logged)))
+                .filter(pin -> !pin.twin.equals(ELSEWHERE) && kept.contains(pin.end(partition, logged)))
                 .forEach(pin -> wanted.add(STARTS + pin.twin));
         placement.settlement().forEach(twin -> wanted.add(STARTS + twin));
         pins.stream().filter(pin -> wanted.contains(pin.twin)).forEach(pin -> kept.add(pin.end(partition, logged)));
+        // No later backup takes the place of one that is elsewhere, so its start is kept only while it is among the latest.
+        pins.stream()
+                .filter(pin -> pin.twin.startsWith(STARTS))
+                .map(pin -> pin.end(partition, logged))
+                .distinct()
+                .sorted(Comparator.reverseOrder())
+                .limit(KEPT)
+                .forEach(kept::add);
         return new ArchiveScope(
                 logged.from(), List.copyOf(kept), archived.isEmpty() ? ArchiveScope.NO_BACKUP : archived.last());
     }

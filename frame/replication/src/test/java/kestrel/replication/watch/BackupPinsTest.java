@@ -78,6 +78,16 @@ class BackupPinsTest {
     }
 
     @Test
+    void theStartOfABackupElsewhereGivesWayToTwoLaterBackups() {
+        BackupPins all = pins(BackupPins.STARTS + BackupPins.ELSEWHERE, 5)
+                .with(pins("s", 20, 30))
+                .with(pins(BackupPins.STARTS + "s", 12, 22));
+
+        assertThat(all.addTo(new ArchiveScope(0, List.of(20L, 30L)), PLACEMENT, 0).backups())
+                .startsWith(12L);
+    }
+
+    @Test
     void aYoungerPartitionIsNeededFromItsFork() {
         assertThat(pins("s", 10)
                         .addTo(new ArchiveScope(25, List.of()), PLACEMENT, 1)

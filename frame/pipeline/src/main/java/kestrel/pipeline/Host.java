@@ -83,6 +83,7 @@ public final class Host {
     private long snapshotStallNanos;
     private long untakenStallNanos;
     private boolean shortOfDisk;
+    private boolean isDeviceNearlyLow;
     private boolean refusesForDisk;
     private long roomForRefusals = DiskUse.AMPLE;
     private boolean stalled;
@@ -200,6 +201,8 @@ public final class Host {
 
     public DiskUse assessDisk(Disk disk) {
         measureDisk();
+        long freeBytes = disk.freeBytes();
+        isDeviceNearlyLow = freeBytes / 2 < tuning().get(Setting.DISK_RESERVE_BYTES);
         long graceBytes = sources.values().stream()
                 .mapToLong(source -> source.store().retention.graceBytes())
                 .sum();
@@ -212,7 +215,7 @@ public final class Host {
                 graceBytes,
                 nextSnapshotBytes,
                 archivedBytes,
-                disk.freeBytes(),
+                freeBytes,
                 disk.capacityBytes(),
                 tuning());
         roomForRefusals = use.roomForRefusals(sources.values().stream()
@@ -311,7 +314,7 @@ public final class Host {
      * anyway. Another's full disk is no reason: trimming here would not help it, and the backup may be what lets its archive shrink.
      */
     boolean isHeld() {
-        return !holders.isEmpty() && !shortOfDisk && !isNearItsShareOfDisk();
+        return !holders.isEmpty() && !shortOfDisk && !isDeviceNearlyLow && !isNearItsShareOfDisk();
     }
 
     /** Orders are refused at the share itself, and trimming takes a while to give the room back. */

@@ -71,7 +71,7 @@ class BackupCostTest {
     void aBackupThatWouldTakeTheServicesRoomFailsAndLeavesNothing() throws IOException {
         try (TestCluster cluster = start()) {
             Path elsewhere = files.resolve("elsewhere");
-            String settings = tuneCommands(cluster, "disk_reserve_bytes = " + (1L << 60));
+            String settings = tuneCommands(cluster, "disk_reserve_bytes = " + (1L << 42));
 
             assertThat(cluster.run("backup").err()).contains("too little room");
             assertThat(cluster.run("backup", "--to=" + elsewhere).err()).contains("too little room");

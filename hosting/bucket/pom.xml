@@ -20,5 +20,11 @@
       <artifactId>aws-lightweight-client-java</artifactId>
       <version>0.1.24</version>
     </dependency>
+    <dependency>
+      <groupId>exchange.kestrel</groupId>
+      <artifactId>kestrel-simworld</artifactId>
+      <version>${project.version}</version>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

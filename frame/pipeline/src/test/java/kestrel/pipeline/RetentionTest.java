@@ -105,6 +105,26 @@ class RetentionTest {
         assertThat(stampLog.status().start()).isPositive();
     }
 
+    @Test
+    void aBackupsHoldEndsBeforeASmallDeviceIsDownToItsReserve() {
+        long reserveBytes = 1 << 20;
+        rig.tune(Rig.TINY.with(Setting.DISK_RESERVE_BYTES, reserveBytes));
+        StampLog stampLog = rig.stampLog("a", "plain");
+        Upstream stream = follow("plain");
+        hold();
+        stampLog.record(rangeClosed(1, 250));
+        rig.runMillis(200);
+        stream.pin(StampLog.CONSUMER, stampLog.visible());
+        rig.runMillis(2000);
+        assertThat(stampLog.status().start()).isZero();
+
+        rig.world.host("a").disk().leaveFree(reserveBytes * 3 / 2);
+        assertThat(stampLog.isShortOfDisk(rig.world.host("a").disk())).isFalse();
+        rig.runMillis(2000);
+
+        assertThat(stampLog.status().start()).isPositive();
+    }
+
     private void hold() {
         Link backup = rig.stampLog("b", StampLog.GRACED).link("a");
         rig.await(backup::isOpen);

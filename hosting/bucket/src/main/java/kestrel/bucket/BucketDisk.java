@@ -130,8 +130,7 @@ public final class BucketDisk implements Disk {
 
     @Override
     public boolean renameIfAbsent(String from, String to) {
-        // Asking first saves an upload, when the other twin has been quicker.
-        return find(to).isEmpty() && store(from, to, true);
+        return store(from, to, true);
     }
 
     /** Only a file that has not been stored. */
@@ -178,11 +177,16 @@ public final class BucketDisk implements Disk {
         return put(path, file, true);
     }
 
+    /** A file that could not be stored is deleted. Its writer makes a new one to try again, and they would fill the local disk. */
     private boolean store(String from, String to, boolean onlyIfAbsent) {
         try (DiskFile file = staging.open(from)) {
-            if (!put(to, file, onlyIfAbsent)) {
+            // Asking first saves an upload, when the other twin has been quicker.
+            if ((onlyIfAbsent && find(to).isPresent()) || !put(to, file, onlyIfAbsent)) {
                 return false;
             }
+        } catch (UncheckedIOException e) {
+            staging.delete(from);
+            throw e;
         }
         staging.delete(from);
         return true;

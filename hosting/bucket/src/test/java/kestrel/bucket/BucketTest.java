@@ -11,9 +11,11 @@ import java.net.InetSocketAddress;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Queue;
+import java.util.SplittableRandom;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CopyOnWriteArrayList;
 import kestrel.platform.DiskFile;
+import kestrel.simworld.SimDisk;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
@@ -29,6 +31,7 @@ class BucketTest {
     private final Queue<Answer> answers = new ConcurrentLinkedQueue<>();
     private final List<String> queries = new CopyOnWriteArrayList<>();
     private final HttpServer server;
+    private final BucketSpec spec;
     private final Bucket bucket;
 
     BucketTest() throws IOException {
@@ -48,8 +51,8 @@ class BucketTest {
             }
         });
         server.start();
-        bucket = new Bucket(
-                new BucketSpec("http://127.0.0.1:" + server.getAddress().getPort(), "r", "b", "p", "id", "secret"));
+        spec = new BucketSpec("http://127.0.0.1:" + server.getAddress().getPort(), "r", "b", "p", "id", "secret");
+        bucket = new Bucket(spec);
     }
 
     @AfterEach
@@ -121,6 +124,20 @@ class BucketTest {
         answers.addAll(List.of(HANG_UP, new Answer(200, "")));
 
         assertThat(bucket.put("f/a", new Zeros(LARGE_BYTES), true)).isFalse();
+    }
+
+    @Test
+    void aFileThatTheBucketRefusesDoesNotStayOnTheLocalDisk() {
+        SimDisk staging = new SimDisk(new SplittableRandom(1));
+        BucketDisk disk = new BucketDisk(spec, staging);
+        disk.create("f/first").close();
+        disk.create("f/second").close();
+        answers.addAll(List.of(new Answer(403, ""), new Answer(404, ""), new Answer(403, "")));
+
+        assertThatThrownBy(() -> disk.rename("f/first", "f/a")).hasMessageContaining("403");
+        assertThatThrownBy(() -> disk.renameIfAbsent("f/second", "f/a")).hasMessageContaining("403");
+
+        assertThat(staging.list("f")).isEmpty();
     }
 
     private void page(String contents, String nextToken) {

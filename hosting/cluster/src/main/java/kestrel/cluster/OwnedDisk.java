@@ -47,6 +47,12 @@ record OwnedDisk(Disk disk, ArchiveOwner owner) implements Disk {
     }
 
     @Override
+    public List<String> listFoldersAfresh(String folder) {
+        owner.require();
+        return disk.listFoldersAfresh(folder);
+    }
+
+    @Override
     public void forgetListing(String folder) {
         disk.forgetListing(folder);
     }

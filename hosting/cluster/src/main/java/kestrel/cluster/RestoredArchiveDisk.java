@@ -269,6 +269,11 @@ public final class RestoredArchiveDisk implements Disk {
     }
 
     @Override
+    public List<String> listFoldersAfresh(String folder) {
+        return pending.contains(folder) ? listAfresh(folder) : own.listFoldersAfresh(folder);
+    }
+
+    @Override
     public void rename(String from, String to) {
         own.rename(from, to);
     }

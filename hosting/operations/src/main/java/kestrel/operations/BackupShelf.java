@@ -160,10 +160,10 @@ final class BackupShelf {
     }
 
     private List<String> names() {
-        archive.forgetListing(Archive.BACKUPS);
-        return archive.list(Archive.BACKUPS).stream()
-                .filter(BackupShelf::isName)
-                .toList();
+        // A bucket's plain listing names every file of every backup that it has ever been given.
+        List<String> names =
+                archive.canChangeFiles() ? archive.list(Archive.BACKUPS) : archive.listFoldersAfresh(Archive.BACKUPS);
+        return names.stream().filter(BackupShelf::isName).toList();
     }
 
     boolean hasManifest(String path) {

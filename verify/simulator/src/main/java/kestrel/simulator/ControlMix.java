@@ -18,7 +18,7 @@ import kestrel.protocol.SelfTrade;
 /** Adds options to one trader's requests, and mixes in mass cancels and repeats. */
 final class ControlMix {
     private static final int RECENT = 16;
-    private static final long SHARED_EXPIRY_MICROS = 250_000;
+    private static final long SHARED_EXPIRY_MICROS = 50_000;
 
     private final RandomGenerator random;
     private final RequestMix mix;
@@ -103,9 +103,9 @@ final class ControlMix {
             options =
                     options.withExpiry(wallMicros + random.nextInt(-20_000, random.nextBoolean() ? 50_000 : 1_000_000));
         }
-        if (sharesExpiries && request.action == Action.NEW && request.mayStayOpen() && random.nextInt(4) > 0) {
+        if (sharesExpiries && request.action == Action.NEW && request.mayStayOpen() && random.nextBoolean()) {
             options = options.withExpiry(
-                    (wallMicros / SHARED_EXPIRY_MICROS + random.nextInt(1, 3)) * SHARED_EXPIRY_MICROS);
+                    (wallMicros / SHARED_EXPIRY_MICROS + random.nextInt(1, 8)) * SHARED_EXPIRY_MICROS);
         }
         if (random.nextInt(3) > 0 || !mix.reserve(request.clientOrderId)) {
             return options;

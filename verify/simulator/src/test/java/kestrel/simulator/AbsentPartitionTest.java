@@ -12,6 +12,8 @@ import kestrel.pipeline.spec.Role;
 import kestrel.pipeline.spec.ServiceNames;
 import kestrel.pipeline.stream.StreamSpec;
 import kestrel.protocol.Breaker;
+import kestrel.protocol.Ladder;
+import kestrel.protocol.Outcome;
 import kestrel.protocol.PairState;
 import kestrel.protocol.Protection;
 import kestrel.protocol.Request;
@@ -25,6 +27,8 @@ import kestrel.protocol.operate.SetPairState;
 import kestrel.protocol.operate.SetProtection;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Account 2, in partition 0, bids for two lots. Partition 1, with Bob's account, goes away. */
 class AbsentPartitionTest extends FixScene {
@@ -115,6 +119,43 @@ class AbsentPartitionTest extends FixScene {
     }
 
     @Test
+    void itsOrderExpiresOnAQuietShard() {
+        long expiresAt = world.trueWallMicros() + 4_000_000;
+        List<Long> lateMicros = new ArrayList<>();
+        world.host("owner")
+                .start(platform -> new Client(
+                        platform, cluster.blueprint.clientOptions(0).accounts(Accounts.range(BOB, BOB)), report -> {
+                            if (report.outcome == Outcome.EXPIRED) {
+                                lateMicros.add(report.timeMicros - expiresAt);
+                            }
+                        }));
+        run(200);
+        fromDesk(
+                new Request().limit(BOB, 44, 1, Side.BUY, TimeInForce.GTC, 9, 1).withExpiry(expiresAt));
+        stopPartition();
+        run(2100);
+
+        assertThat(lateMicros).singleElement().matches(micros -> micros >= 0 && micros <= 20_000);
+    }
+
+    @Test
+    void itsMakersLimitByValueHoldsAcrossShards() {
+        fromDesk(new Request().protectByValue(BOB, 50, 0, 50, 60_000));
+        for (int pair = 0; pair < 2; pair++) {
+            fromDesk(new Request()
+                    .quote(BOB, 51, pair, Ladder.builder().ask(20, 4).build()));
+        }
+        ScriptedFirm taker = firm("TAKER").logOn(0, "|9002=4");
+        stopPartition();
+
+        taker.send(buy("first", 4, 2, 20)).expectOnly("150=0", "150=F|39=2");
+        taker.send(onB(buy("second", 4, 1, 20))).expectOnly("150=0", "150=F|39=2");
+        run(100);
+        taker.send(buy("third", 4, 1, 20)).expectOnly("150=0");
+        taker.send(onB(buy("fourth", 4, 1, 20))).expectOnly("150=0");
+    }
+
+    @Test
     void aGuardedOrderTradesUntilItsTimeoutAndNoLonger() {
         ScriptedFirm guarded = firm("GUARDED").logOn(1, "|9002=3|9001=8000");
         guarded.send(buy("g", 3, 2, 20).replace("|54=1", "|54=2")).expectOnly("150=0");
@@ -145,6 +186,24 @@ class AbsentPartitionTest extends FixScene {
         await(cluster::isLive);
         run(3000);
         bobSells(2, 10);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void soDoesOneOfTheLastThatWereAcknowledgedThoughNobodyHasTradedSince(boolean orderLogRestarts) {
+        otherPartition()
+                .forEach(member -> orderLog().forEach(other -> world.network().cut(member.host, other.host)));
+        fromDesk(new Request().limit(4, 44, 0, Side.BUY, TimeInForce.GTC, 9, 1));
+        run(700);
+        bob.send(buy("old", BOB, 1, 10).replace("|54=1", "|54=2"));
+        run(5000);
+        if (orderLogRestarts) {
+            orderLog().forEach(member -> member.stop(false, Duration.ofMillis(100)));
+        }
+        world.network().healAll();
+
+        bob.expect("150=0");
+        bob.expect("150=4|11=old|58=stale*");
     }
 
     @Test

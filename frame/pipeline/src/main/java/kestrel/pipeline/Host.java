@@ -211,13 +211,7 @@ public final class Host {
                 .mapToLong(archiver -> archiver == null ? 0 : archiver.bytesOnFullDevice())
                 .sum();
         DiskUse use = new DiskUse(
-                diskBytes,
-                graceBytes,
-                nextSnapshotBytes,
-                archivedBytes,
-                freeBytes,
-                disk.capacityBytes(),
-                tuning());
+                diskBytes, graceBytes, nextSnapshotBytes, archivedBytes, freeBytes, disk.capacityBytes(), tuning());
         roomForRefusals = use.roomForRefusals(sources.values().stream()
                 .map(source -> source.store().log())
                 .mapToLong(log -> log == null ? 0 : log.end() - log.start())

@@ -246,7 +246,8 @@ public final class ArchivedBackups {
     static void pin(Site site, List<String> twins, List<Manifest> finished) {
         boolean hasOrderLog = site.survey().wiring().hasOrderLog();
         BackupPins pins = new BackupPins(finished.stream()
-                .flatMap(backup -> twins.stream().flatMap(twin -> pins(twin, backup, Manifest.Part::archivedFrom, hasOrderLog)))
+                .flatMap(backup ->
+                        twins.stream().flatMap(twin -> pins(twin, backup, Manifest.Part::archivedFrom, hasOrderLog)))
                 .toList());
         site.await("funds to keep what follows the backup", () -> {
             ClusterSurvey survey = site.survey();

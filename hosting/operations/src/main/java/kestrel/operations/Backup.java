@@ -94,8 +94,13 @@ public final class Backup {
         partitions = wiring.venue().listing().partitions();
         requireSamePartitions(wiring);
         DurableFiles.createEmpty(path, DurableFiles.PRIVATE_FOLDER);
-        root = new Folder(BackupRoom.diskFor(path, site.folder, target != null), "", site.folder.file().id());
-        archive = target == null ? null : new TargetArchive(target, site.folder.spec(), wiring.venue().rulebook());
+        root = new Folder(
+                BackupRoom.diskFor(path, site.folder, target != null),
+                "",
+                site.folder.file().id());
+        archive = target == null
+                ? null
+                : new TargetArchive(target, site.folder.spec(), wiring.venue().rulebook());
     }
 
     /**
@@ -405,9 +410,8 @@ public final class Backup {
                 batch.read(payload, feedback);
             }
         };
-        Cursor filesStart = archive == null || isAbsent(service)
-                ? from
-                : archive.leave(service, from, prefix.end(), stamp, follow);
+        Cursor filesStart =
+                archive == null || isAbsent(service) ? from : archive.leave(service, from, prefix.end(), stamp, follow);
         try (LogFiles files = open(service, filesStart, true)) {
             Sink sink = (entryStamp, payload, after) -> {
                 files.copy(entryStamp, payload, after);

@@ -73,7 +73,8 @@ final class BackupCheck {
             Cursor end = header.output();
             if (part.hasSnapshot()
                     && !end.equals(part.end())
-                    && !(part.leavesToArchive(end) && end.position() >= part.start().position())
+                    && !(part.leavesToArchive(end)
+                            && end.position() >= part.start().position())
                     && segments(root, part).prove(end, Long.MAX_VALUE, READ_BYTES, new Block(READ_BYTES))
                             != Proof.GENUINE) {
                 throw misfit(part);

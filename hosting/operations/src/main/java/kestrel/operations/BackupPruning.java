@@ -34,7 +34,8 @@ final class BackupPruning {
         for (String name : FolderDisk.readOnly(folder).list("")) {
             Path backup = folder.resolve(name);
             try {
-                // A backup has just been made or given up in the folder, so its date is the present by the storage's own clock.
+                // A backup has just been made or given up in the folder, so its date is the present by the storage's
+                // own clock.
                 if (BackupShelf.isName(name)
                         && !finished.contains(backup)
                         && isUntouchedSince(backup, folder.toFile().lastModified() - ABANDONED_AFTER.toMillis())) {

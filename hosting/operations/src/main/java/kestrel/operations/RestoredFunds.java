@@ -1,6 +1,5 @@
 package kestrel.operations;
 
-import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -50,7 +49,11 @@ final class RestoredFunds implements AutoCloseable {
     private final SortedMap<Integer, List<Enrolment>> added = new TreeMap<>();
 
     RestoredFunds(
-            BackedUpFunds backup, Manifest manifest, ArchivedLogs archived, ArchivedLogs.Reach reach, ClusterFolder folder) {
+            BackedUpFunds backup,
+            Manifest manifest,
+            ArchivedLogs archived,
+            ArchivedLogs.Reach reach,
+            ClusterFolder folder) {
         this.backup = backup;
         this.manifest = manifest;
         this.archived = archived;
@@ -81,8 +84,7 @@ final class RestoredFunds implements AutoCloseable {
      */
     Origin replayOrderLog(long afterStamp, long history) {
         String member = folder.spec().members(ClusterSpec.ORDER).getFirst();
-        manifest.orderPart()
-                .ifPresent(part -> backup.copy(part, folder.dataDir(member), spec.tuning()));
+        manifest.orderPart().ifPresent(part -> backup.copy(part, folder.dataDir(member), spec.tuning()));
         open(ServiceNames.ORDER, member, OrderMachine::new);
         if (reach.stretches().containsKey(ClusterSpec.ORDER)) {
             extend(logs.size() - 1, ClusterSpec.ORDER, reach.stamp());

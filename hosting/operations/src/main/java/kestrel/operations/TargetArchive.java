@@ -48,7 +48,11 @@ final class TargetArchive {
             return from;
         }
         return BackedUpFunds.read(
-                new SegmentCopies(List.of(files)), from, Math.min(end, files.starts().last()), stamp, sink);
+                new SegmentCopies(List.of(files)),
+                from,
+                Math.min(end, files.starts().last()),
+                stamp,
+                sink);
     }
 
     /**
@@ -78,10 +82,11 @@ final class TargetArchive {
             return true;
         }
         // Only pins hold it then, and the latest of those count.
-        Optional<BackupShelf.Item> latest = new BackupShelf(disk).finished().stream().findFirst();
+        Optional<BackupShelf.Item> latest =
+                new BackupShelf(disk).finished().stream().findFirst();
         return latest.stream()
                 .flatMap(item -> item.manifest().fundsParts().stream())
-                .anyMatch(part -> part.service().equals(service)
-                        && part.archivedFrom().position() <= from.position());
+                .anyMatch(part ->
+                        part.service().equals(service) && part.archivedFrom().position() <= from.position());
     }
 }

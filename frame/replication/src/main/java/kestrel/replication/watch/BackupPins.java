@@ -111,7 +111,8 @@ public record BackupPins(List<Pin> pins) {
                 .forEach(pin -> wanted.add(STARTS + pin.twin));
         placement.settlement().forEach(twin -> wanted.add(STARTS + twin));
         pins.stream().filter(pin -> wanted.contains(pin.twin)).forEach(pin -> kept.add(pin.end(partition, logged)));
-        // No later backup takes the place of one that is elsewhere, so its start is kept only while it is among the latest.
+        // No later backup takes the place of one that is elsewhere, so its start is kept only while it is among the
+        // latest.
         pins.stream()
                 .filter(pin -> pin.twin.startsWith(STARTS))
                 .map(pin -> pin.end(partition, logged))

@@ -83,7 +83,8 @@ class BackupPinsTest {
                 .with(pins("s", 20, 30))
                 .with(pins(BackupPins.STARTS + "s", 12, 22));
 
-        assertThat(all.addTo(new ArchiveScope(0, List.of(20L, 30L)), PLACEMENT, 0).backups())
+        assertThat(all.addTo(new ArchiveScope(0, List.of(20L, 30L)), PLACEMENT, 0)
+                        .backups())
                 .startsWith(12L);
     }
 

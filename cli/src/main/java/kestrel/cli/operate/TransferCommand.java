@@ -105,6 +105,9 @@ public abstract class TransferCommand implements Runnable {
                 result.repeated() == 0 ? "" : "; an earlier run had decided " + result.repeated());
         failures.forEach(failure -> Progress.say("%s: line %d: %s"
                 .formatted(file, rows.line(Math.toIntExact(failure.row())), Words.of(failure.reason()))));
+        if (result.isOnlyBooked()) {
+            Progress.say("any that its account could not cover stays owed; kestrel venue rebook lists and books those");
+        }
         long inDoubt = failures.stream()
                 .filter(failure -> failure.reason() == Reason.TOO_OLD)
                 .count();

@@ -507,6 +507,25 @@ class PayoutTest {
         assertThat(site.pay("w", OUT)).isEqualTo(refused(Reason.VENUE_HALTED));
     }
 
+    @Test
+    void aBookingThatItsAccountCannotCoverIsOwedAndNeverFails() {
+        Site restored = new Site().witnessed().restoredAs(7);
+        assertThat(restored.operate(new SetWitness("/new", 5))).isEmpty();
+        Row[] file = {new Row(ANN, USD, -5000), OUT};
+
+        assertThat(restored.pay("w", file)).isEqualTo(booked(2, 0, 5));
+        restored.failOver();
+        assertThat(restored.operate(new SetHalted(false))).isEmpty();
+        assertThat(restored.pay("w", file)).isEqualTo(booked(2, 2, 5));
+        assertThat(restored.answers(Story.buy(1, BTC_USD, 1, 1))).containsExactly("account_frozen");
+        assertThat(restored.rebook().left()).map(Payout::units).containsExactly(5000L);
+
+        restored.pay("in", new Row(ANN, USD, 5000));
+        assertThat(restored.rebook().booked()).isEqualTo(1);
+        assertThat(restored.dollars()).isEqualTo(400);
+        assertThat(witness.payouts("/new")).hasSize(2).allMatch(payout -> payout.source().isOnlyBooked());
+    }
+
     private static Reply failed(int repeated, long epoch, Reason reason) {
         return new Reply.Transferred(
                 1, 1, repeated, List.of(new Reply.Transferred.Failure(0, reason)), epoch, false, false);

@@ -109,12 +109,24 @@ public final class Movements {
     }
 
     public void readPayouts(PayoutRecord record) {
-        state.payouts.read(record, state::owns, account -> {
-            // A restore has cancelled every order already.
-            if (!state.reopening.isAwaited()) {
-                state.clearings.follow(List.of(), List.of(account));
-            }
-        });
+        state.payouts.read(record, state::owns, this::clearOwing);
+    }
+
+    /** It is then owed as if the witness had told of it: the account is frozen until {@link #rebook}. */
+    public void oweBooking(int batch, Payout payout) {
+        state.payouts.countTransfer();
+        state.payouts.enqueue(payout);
+        state.payouts.owed.add(payout);
+        state.payouts.earlier.mark(state.batches.id(batch), EarlierAnswers.Mark.ONLY_BOOKED);
+        state.batches.countRow(batch);
+        clearOwing(payout.account());
+    }
+
+    private void clearOwing(long account) {
+        // A restore has cancelled every order already.
+        if (!state.reopening.isAwaited()) {
+            state.clearings.follow(List.of(), List.of(account));
+        }
     }
 
     public void rebook(long serial, int asset) {

@@ -1,5 +1,6 @@
 package kestrel.funds.changes;
 
+import kestrel.protocol.payout.Payout;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -52,6 +53,7 @@ public final class ChangeText {
                 line.append(" account=%d pair=%d %s".formatted(ladder.account, ladder.pair, Words.of(ladder.cause)));
             }
             case PAYOUTS_READ -> line.append(" bytes=").append(body.blob().length);
+            case BOOKING_OWED -> line.append(' ').append(body.varint()).append(' ').append(Payout.readAll(body));
             case REBOOKED -> line.append(' ').append(body.varint());
             default -> {
                 for (int i = 0; i < change.numbers; i++) {

@@ -1,5 +1,6 @@
 package kestrel.funds.changes;
 
+import java.util.List;
 import java.util.Objects;
 import kestrel.funds.FundsState;
 import kestrel.funds.Limits;
@@ -632,6 +633,11 @@ public final class Recorder {
         Change.REBOOKED.start(body).varint(serial);
         slices.of(state.listing().transferLane()).transfer(transfer);
         state.movements.rebook(serial, asset);
+    }
+
+    public void oweBooking(int batch, Payout payout) {
+        Payout.writeAll(List.of(payout), Change.BOOKING_OWED.start(body).varint(batch));
+        state.movements.oweBooking(batch, payout);
     }
 
     public void countRebookedRow(int batch) {

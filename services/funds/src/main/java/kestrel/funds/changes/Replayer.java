@@ -1,5 +1,6 @@
 package kestrel.funds.changes;
 
+import kestrel.protocol.payout.Payout;
 import kestrel.funds.FundsState;
 import kestrel.funds.Prefetch;
 import kestrel.funds.legacy.EarlierResendNotes.Sending;
@@ -116,6 +117,7 @@ public final class Replayer {
             }
             case LADDER_CHANGED -> state.quotes.apply(ladderChange.readResult(in));
             case PAYOUTS_READ -> state.movements.readPayouts(PayoutRecord.read(in.blob()));
+            case BOOKING_OWED -> state.movements.oweBooking(in.count(), Payout.readAll(in).getFirst());
             case REBOOKED -> state.movements.rebook(in.varint(), transfers.next().asset);
             case TRANSFERRED -> transfers.make(in.count(), in.count(), revocations);
             default -> throw Invariant.broken(change + " is read into a group");
@@ -271,6 +273,7 @@ public final class Replayer {
                     LADDER_CHANGED,
                     PAYOUTS_READ,
                     REBOOKED,
+                    BOOKING_OWED,
                     TRANSFERRED,
                     IDENTIFIED,
                     IDENTIFIED_AND_NAMED -> throw Invariant.broken(change + " is made apart from the others");

@@ -29,7 +29,9 @@ public final class OwedPayouts {
     private final NavigableMap<Long, Payout> unbooked = new TreeMap<>();
 
     private final Map<Long, Integer> countsByAccount = new HashMap<>();
-    private final Map<String, Integer> countsByReference = new HashMap<>();
+    /** By reference and row. */
+    private final Map<String, NavigableMap<Long, Integer>> countsByRow = new HashMap<>();
+
     private final RecordTable bookedBatches;
     private final RecordTable bookedRows;
     private final Memory memory;
@@ -49,8 +51,10 @@ public final class OwedPayouts {
         return !unbooked.isEmpty();
     }
 
-    public boolean reserves(String reference) {
-        return countsByReference.containsKey(reference);
+    /** Whether a row of the batch is owed, from this one on. */
+    public boolean reserves(String reference, long firstRow) {
+        NavigableMap<Long, Integer> rows = countsByRow.get(reference);
+        return rows != null && rows.ceilingKey(firstRow) != null;
     }
 
     /** Whether payouts were booked under this reference, from a batch with other contents. */
@@ -73,7 +77,7 @@ public final class OwedPayouts {
         return unbooked.ceilingEntry(serial);
     }
 
-    void add(Payout payout) {
+    public void add(Payout payout) {
         memory.onUndo(() -> remove(lastSerial--));
         put(++lastSerial, payout);
     }
@@ -131,7 +135,11 @@ public final class OwedPayouts {
 
     private void count(Payout payout, int change) {
         countsByAccount.merge(payout.account(), change, OwedPayouts::sumOrNone);
-        countsByReference.merge(payout.source().reference(), change, OwedPayouts::sumOrNone);
+        NavigableMap<Long, Integer> rows = countsByRow.computeIfAbsent(payout.source().reference(), _ -> new TreeMap<>());
+        rows.merge(payout.row(), change, OwedPayouts::sumOrNone);
+        if (rows.isEmpty()) {
+            countsByRow.remove(payout.source().reference());
+        }
     }
 
     private static @Nullable Integer sumOrNone(int count, int change) {

@@ -1,5 +1,6 @@
 package kestrel.funds.transfers;
 
+import kestrel.protocol.payout.Payout;
 import static kestrel.state.RecordTable.NONE;
 
 import java.util.ArrayDeque;
@@ -226,7 +227,9 @@ public final class TransferRequests {
             if (isDisplaced.getAsBoolean()) {
                 return new Reply.Failed(call.callId(), Reason.NOT_READY);
             }
-            if (state.payouts.owed.reserves(call.batchId())) {
+            // A booking goes on past the rows that it has itself left owed.
+            long firstReserving = isOnlyBooked() ? state.batches.nextRow(state.batches.find(id)) : 0;
+            if (state.payouts.owed.reserves(call.batchId(), firstReserving)) {
                 return new Reply.Failed(
                         call.callId(), payouts.isSuperseded() ? Reason.SUPERSEDED : Reason.AWAITS_REBOOKING);
             }
@@ -267,7 +270,7 @@ public final class TransferRequests {
                     recorder.chargeOpening(caller.keyTag(), row.account(), row.asset(), capacity.limits());
                     transfer.reference = call.batchId();
                     transfer.keyId = state.rules.recordKeyOfTransfers() ? keyId : "";
-                    transfer.rebooked = row.units() < 0 && (takesBookings() || isOnlyBooked());
+                    transfer.rebooked = isBooking(row);
                     transfer.id = state.rules.recordPayouts() && !transfer.rebooked
                             ? state.payouts.nextId(state.partition)
                             : null;
@@ -291,6 +294,9 @@ public final class TransferRequests {
             } else if (earlierFailure(row) != null) {
                 recorder.failTransfer(batch, reason);
                 repeated++;
+            } else if (isBooking(row) && witness().exists() && (reason == Reason.INSUFFICIENT_FUNDS || reason == Reason.UNKNOWN_ACCOUNT) && row.account() >= 0) {
+                // It has been paid, so nobody may be told that it moved nothing.
+                recorder.oweBooking(batch, bookingOf(row));
             } else if (!isForRecord(row, reason)) {
                 recorder.failTransfer(batch, reason);
             } else if (payouts.againstFailure() == null) {
@@ -304,6 +310,17 @@ public final class TransferRequests {
         /** Why the next row failed in a history that a restore undid, if it did. */
         private @Nullable Reason earlierFailure(Row row) {
             return state.payouts.earlier.failure(id, state.batches.nextRow(batch), row.account());
+        }
+
+        private boolean isBooking(Row row) {
+            return row.units() < 0 && (isOnlyBooked() || (byOperator && takesBookings()));
+        }
+
+        private Payout bookingOf(Row row) {
+            Payout.Source source = new Payout.Source(
+                    state.listing().assets().get(row.asset()), call.batchId(), state.batches.contents(batch), keyId, true);
+            return new Payout(
+                    state.payouts.nextId(state.partition), row.account(), -row.units(), state.batches.nextRow(batch), source);
         }
 
         /** It holds for the rest of a booking that was cut off, also once the venue is open. */
@@ -429,7 +446,7 @@ public final class TransferRequests {
             if (row.units() < 0 && state.payouts.isInDoubt(id)) {
                 return Reason.TOO_OLD;
             }
-            Reason fault = state.lag.weigh(fault(row, roomMark, caller.keyTag(), byOperator && takesBookings()));
+            Reason fault = state.lag.weigh(fault(row, roomMark, caller.keyTag(), isBooking(row)));
             if (fault != null || row.units() > 0) {
                 return fault;
             }

@@ -110,7 +110,8 @@ final class PayoutCommands {
             for (Owed row : rows) {
                 Payout payout = row.payout;
                 Asset asset = payout.source().asset();
-                out.text(payout.id().toString())
+                // Custody knows one that was booked by hand under an id that is lost.
+                (payout.source().isOnlyBooked() ? out.empty() : out.text(payout.id().toString()))
                         .number(payout.account())
                         .text(asset.name())
                         .text(asset.text(payout.units()));

@@ -111,7 +111,9 @@ final class PayoutCommands {
                 Payout payout = row.payout;
                 Asset asset = payout.source().asset();
                 // Custody knows one that was booked by hand under an id that is lost.
-                (payout.source().isOnlyBooked() ? out.empty() : out.text(payout.id().toString()))
+                (payout.source().isOnlyBooked()
+                                ? out.empty()
+                                : out.text(payout.id().toString()))
                         .number(payout.account())
                         .text(asset.name())
                         .text(asset.text(payout.units()));

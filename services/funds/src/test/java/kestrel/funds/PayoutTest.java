@@ -523,7 +523,9 @@ class PayoutTest {
         restored.pay("in", new Row(ANN, USD, 5000));
         assertThat(restored.rebook().booked()).isEqualTo(1);
         assertThat(restored.dollars()).isEqualTo(400);
-        assertThat(witness.payouts("/new")).hasSize(2).allMatch(payout -> payout.source().isOnlyBooked());
+        assertThat(witness.payouts("/new"))
+                .hasSize(2)
+                .allMatch(payout -> payout.source().isOnlyBooked());
     }
 
     private static Reply failed(int repeated, long epoch, Reason reason) {

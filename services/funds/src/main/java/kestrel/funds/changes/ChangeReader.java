@@ -59,8 +59,14 @@ final class ChangeReader {
                     lastOrigin = (int) (lastOrigin + in.signed());
                     nextNameCheck = change == Change.IDENTIFIED ? 0 : in.i32();
                 }
-                case CONFIGURED, CHUNK_STARTED, OPERATED, LADDER_CHANGED, PAYOUTS_READ, REBOOKED, BOOKING_OWED, TRANSFERRED ->
-                    stoppedAt = change;
+                case CONFIGURED,
+                        CHUNK_STARTED,
+                        OPERATED,
+                        LADDER_CHANGED,
+                        PAYOUTS_READ,
+                        REBOOKED,
+                        BOOKING_OWED,
+                        TRANSFERRED -> stoppedAt = change;
                 case TAPE_APPENDED, RENAMED -> {
                     numbers = readBlob(in, group.numbers, numbers);
                     group.changes[changes++] = change;

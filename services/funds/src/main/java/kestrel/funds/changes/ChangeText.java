@@ -1,6 +1,5 @@
 package kestrel.funds.changes;
 
-import kestrel.protocol.payout.Payout;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -10,6 +9,7 @@ import kestrel.protocol.Listing;
 import kestrel.protocol.RequestOptions;
 import kestrel.protocol.Venue;
 import kestrel.protocol.Words;
+import kestrel.protocol.payout.Payout;
 
 /** Spells out a batch's body for people, with the numbers that {@link Change} lists. Keys appear without their hashes. */
 public final class ChangeText {
@@ -53,7 +53,8 @@ public final class ChangeText {
                 line.append(" account=%d pair=%d %s".formatted(ladder.account, ladder.pair, Words.of(ladder.cause)));
             }
             case PAYOUTS_READ -> line.append(" bytes=").append(body.blob().length);
-            case BOOKING_OWED -> line.append(' ').append(body.varint()).append(' ').append(Payout.readAll(body));
+            case BOOKING_OWED ->
+                line.append(' ').append(body.varint()).append(' ').append(Payout.readAll(body));
             case REBOOKED -> line.append(' ').append(body.varint());
             default -> {
                 for (int i = 0; i < change.numbers; i++) {

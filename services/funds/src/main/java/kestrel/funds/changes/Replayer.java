@@ -1,6 +1,5 @@
 package kestrel.funds.changes;
 
-import kestrel.protocol.payout.Payout;
 import kestrel.funds.FundsState;
 import kestrel.funds.Prefetch;
 import kestrel.funds.legacy.EarlierResendNotes.Sending;
@@ -23,6 +22,7 @@ import kestrel.protocol.SliceReader;
 import kestrel.protocol.UnknownFormatException;
 import kestrel.protocol.ValueLimit;
 import kestrel.protocol.Venue;
+import kestrel.protocol.payout.Payout;
 import kestrel.protocol.payout.PayoutRecord;
 import kestrel.state.Invariant;
 import kestrel.state.ReplicatedMachine.Batch;
@@ -117,7 +117,8 @@ public final class Replayer {
             }
             case LADDER_CHANGED -> state.quotes.apply(ladderChange.readResult(in));
             case PAYOUTS_READ -> state.movements.readPayouts(PayoutRecord.read(in.blob()));
-            case BOOKING_OWED -> state.movements.oweBooking(in.count(), Payout.readAll(in).getFirst());
+            case BOOKING_OWED ->
+                state.movements.oweBooking(in.count(), Payout.readAll(in).getFirst());
             case REBOOKED -> state.movements.rebook(in.varint(), transfers.next().asset);
             case TRANSFERRED -> transfers.make(in.count(), in.count(), revocations);
             default -> throw Invariant.broken(change + " is read into a group");

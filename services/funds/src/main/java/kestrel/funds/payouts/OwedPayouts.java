@@ -135,7 +135,8 @@ public final class OwedPayouts {
 
     private void count(Payout payout, int change) {
         countsByAccount.merge(payout.account(), change, OwedPayouts::sumOrNone);
-        NavigableMap<Long, Integer> rows = countsByRow.computeIfAbsent(payout.source().reference(), _ -> new TreeMap<>());
+        NavigableMap<Long, Integer> rows =
+                countsByRow.computeIfAbsent(payout.source().reference(), _ -> new TreeMap<>());
         rows.merge(payout.row(), change, OwedPayouts::sumOrNone);
         if (rows.isEmpty()) {
             countsByRow.remove(payout.source().reference());

@@ -1,6 +1,5 @@
 package kestrel.funds.transfers;
 
-import kestrel.protocol.payout.Payout;
 import static kestrel.state.RecordTable.NONE;
 
 import java.util.ArrayDeque;
@@ -31,6 +30,7 @@ import kestrel.protocol.funds.Call.Transfers.Row;
 import kestrel.protocol.funds.Envelope;
 import kestrel.protocol.funds.Reply;
 import kestrel.protocol.operate.RetireBatch.Digest;
+import kestrel.protocol.payout.Payout;
 import kestrel.protocol.payout.PayoutWitness;
 import kestrel.state.LeaderContext;
 import kestrel.state.Lookahead;
@@ -294,7 +294,10 @@ public final class TransferRequests {
             } else if (earlierFailure(row) != null) {
                 recorder.failTransfer(batch, reason);
                 repeated++;
-            } else if (isBooking(row) && witness().exists() && (reason == Reason.INSUFFICIENT_FUNDS || reason == Reason.UNKNOWN_ACCOUNT) && row.account() >= 0) {
+            } else if (isBooking(row)
+                    && witness().exists()
+                    && (reason == Reason.INSUFFICIENT_FUNDS || reason == Reason.UNKNOWN_ACCOUNT)
+                    && row.account() >= 0) {
                 // It has been paid, so nobody may be told that it moved nothing.
                 recorder.oweBooking(batch, bookingOf(row));
             } else if (!isForRecord(row, reason)) {
@@ -318,9 +321,17 @@ public final class TransferRequests {
 
         private Payout bookingOf(Row row) {
             Payout.Source source = new Payout.Source(
-                    state.listing().assets().get(row.asset()), call.batchId(), state.batches.contents(batch), keyId, true);
+                    state.listing().assets().get(row.asset()),
+                    call.batchId(),
+                    state.batches.contents(batch),
+                    keyId,
+                    true);
             return new Payout(
-                    state.payouts.nextId(state.partition), row.account(), -row.units(), state.batches.nextRow(batch), source);
+                    state.payouts.nextId(state.partition),
+                    row.account(),
+                    -row.units(),
+                    state.batches.nextRow(batch),
+                    source);
         }
 
         /** It holds for the rest of a booking that was cut off, also once the venue is open. */

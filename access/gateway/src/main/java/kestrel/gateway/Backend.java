@@ -110,7 +110,7 @@ interface Backend extends Agent {
 
     /** The same, for a shard's log. */
     default void searchShard(int shard, Search search, int failures, Consumer<@Nullable Page> page) {
-        page.accept(null);
+        page.accept(Page.NONE);
     }
 
     ShardStream openAtEnd(int shard);

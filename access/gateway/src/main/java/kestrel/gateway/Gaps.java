@@ -9,6 +9,7 @@ import java.util.function.Consumer;
 import java.util.function.ObjIntConsumer;
 import kestrel.history.Page;
 import kestrel.history.Search;
+import kestrel.log.Cursor;
 import kestrel.platform.Agent;
 import kestrel.protocol.Side;
 import kestrel.protocol.client.Accounts;
@@ -33,7 +34,7 @@ final class Gaps implements Agent {
     private static final long GATHERING_NANOS = 20_000_000;
 
     private static final long RETRY_NANOS = 50_000_000;
-    private static final long PATIENCE_NANOS = 30_000_000_000L;
+    static final long PATIENCE_NANOS = 30_000_000_000L;
 
     private static final class Rider {
         final Subscription subscription;
@@ -51,16 +52,45 @@ final class Gaps implements Agent {
     private final Map<Subscription, Rider> waiting = new LinkedHashMap<>();
     private final List<Pass> passes = new ArrayList<>();
     private final LedgerReader reader = new LedgerReader();
+    private final ResumedGaps resumed;
     private long startNanos = IDLE;
 
     /** {@code onCrossed} gets a subscription, and a shard in whose log it now needs a feed. */
     Gaps(Backend backend, ObjIntConsumer<Subscription> onCrossed) {
         this.backend = backend;
         this.onCrossed = onCrossed;
+        resumed = new ResumedGaps(backend, this::onResumed);
+    }
+
+    void add(Subscription subscription, int shard) {
+        if (subscription.cursor.isInGap(shard) && shard != subscription.cursor.transferLane()) {
+            resumed.add(subscription, shard);
+        } else {
+            open(subscription, shard);
+        }
+    }
+
+    /** What is left of the gap is then empty. It is told all the same, since a program that has restarted must still reconcile. */
+    private void onResumed(Subscription subscription, int shard, @Nullable Cursor place) {
+        if (place == null) {
+            open(subscription, shard);
+            return;
+        }
+        long stamp = subscription.cursor.stamp(shard);
+        subscription.sink.onGap(shard, stamp, stamp);
+        if (!subscription.closed) {
+            subscription.cursor.advance(shard, place.position(), place.chain(), stamp);
+            goOn(subscription, shard);
+        }
+    }
+
+    private void goOn(Subscription subscription, int shard) {
+        subscription.sink.onStarted();
+        onCrossed.accept(subscription, shard);
     }
 
     /** The gap runs from the subscription's cursor to its {@link Subscription#present}. */
-    void add(Subscription subscription, int shard) {
+    private void open(Subscription subscription, int shard) {
         long toStamp = subscription.present().stamp(shard);
         enqueue(subscription, shard, toStamp);
         if (shard != subscription.cursor.transferLane()) {
@@ -70,8 +100,9 @@ final class Gaps implements Agent {
 
     @Override
     public long step(long nowNanos) {
+        long resumedNanos = resumed.step(nowNanos);
         if (waiting.isEmpty() && passes.isEmpty()) {
-            return IDLE;
+            return resumedNanos;
         }
         if (startNanos == IDLE && !waiting.isEmpty()) {
             startNanos = nowNanos + GATHERING_NANOS;
@@ -242,8 +273,7 @@ final class Gaps implements Agent {
         private void cross(Subscription subscription, int shard) {
             if (!subscription.closed) {
                 subscription.cursor.advance(shard, subscription.present());
-                subscription.sink.onStarted();
-                onCrossed.accept(subscription, shard);
+                goOn(subscription, shard);
             }
         }
 

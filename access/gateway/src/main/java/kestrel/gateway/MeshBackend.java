@@ -29,6 +29,7 @@ import kestrel.pipeline.stream.Upstream;
 import kestrel.pipeline.stream.Upstreams;
 import kestrel.protocol.Decoder;
 import kestrel.protocol.Encoder;
+import kestrel.protocol.Rulebook;
 import kestrel.protocol.Venue;
 import kestrel.protocol.client.GatewayMessage;
 import org.jspecify.annotations.Nullable;
@@ -205,8 +206,12 @@ final class MeshBackend implements Backend {
     }
 
     private void search(String twin, String service, Search search, Consumer<@Nullable Page> page) {
-        mesh.link(twin)
-                .call(
+        Link link = mesh.link(twin);
+        if (search.topic() == Search.Topic.PLACE && link.isOpen() && !link.peerKnows(Rulebook.V0_8)) {
+            page.accept(Page.NONE);
+            return;
+        }
+        link.call(
                         MessageType.SEARCH,
                         Historian.question(service, search.toStamp() - 1, search),
                         answer -> page.accept(Historian.pageIn(answer)));

@@ -195,7 +195,7 @@ public final class Checkpoints {
                 .filter(micros -> micros < Stamp.micros(search.toStamp()))
                 .toList();
         if (earlier.isEmpty()) {
-            return new Page(List.of(), Map.of(), true, 0);
+            return Page.NONE;
         }
         try (DiskFile file = shard.disk().open(shard.numbered(earlier.getLast(), SUFFIX))) {
             Encoder piece = LargeBuffers.take(PIECE_BYTES);

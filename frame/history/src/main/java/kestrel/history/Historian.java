@@ -148,6 +148,7 @@ public final class Historian implements Agent {
             return switch (search.topic()) {
                 case CHECKPOINT -> new PageSearch.Done(checkpoints.read(asked.service, search));
                 case CLOSED -> new ClosedOrderSearch(search, log, record.index(), asked.lacks);
+                case PLACE -> new PlaceSearch(search, log.withoutArchive());
                 default -> new ResultSearch(search, log, record.index(), asked.lacks);
             };
         }

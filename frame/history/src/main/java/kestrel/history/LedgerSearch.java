@@ -215,7 +215,7 @@ final class LedgerSearch implements PageSearch {
                 reader.postings(notice);
                 yield posted;
             }
-            case SLICES, CHECKPOINT, EVENTS, CLOSED -> false;
+            case SLICES, CHECKPOINT, EVENTS, CLOSED, PLACE -> false;
             case ORDER -> kind == LedgerRecord.TRADE && trade.sideOf(owner, search.id()) != null;
             case TRADE -> kind == LedgerRecord.TRADE && trade.pair == owner && trade.tradeSeq == search.id();
             case FEED, GAP ->

@@ -73,6 +73,10 @@ final class LogFiles {
         return this;
     }
 
+    LogFiles withoutArchive() {
+        return open(Objects.requireNonNull(own), () -> null, end);
+    }
+
     /** Has each position that is {@link Unreadable} told, whatever the reader then makes of it. */
     LogFiles telling(LongConsumer listener) {
         onUnreadable = listener;

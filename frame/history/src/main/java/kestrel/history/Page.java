@@ -31,6 +31,9 @@ import kestrel.protocol.operate.ReverseTrade;
  */
 public record Page(List<Found> entries, Map<Integer, Long> opening, long next, long reached, Set<TradeId> reversed) {
     public static final long END = -1;
+    /** Of a search that found nothing. */
+    public static final Page NONE = new Page(List.of(), Map.of(), true, 0);
+
     /** A page ends with the entry that takes it past one of these. */
     static final int FULL_BYTES = 256 * 1024;
 

@@ -53,7 +53,9 @@ public record Search(
         /** Of a shard: the entries that have events of the accounts, until they fill as many bytes as the id says. */
         EVENTS,
         /** See {@link Search#closed}. */
-        CLOSED;
+        CLOSED,
+        /** See {@link Search#placeAfter}. Release 0.7.0 does not know it. */
+        PLACE;
 
         boolean hasAccounts() {
             return this == FEED || this == GAP || this == EVENTS;
@@ -121,6 +123,11 @@ public record Search(
      */
     public static Search latest(long account, int count, long newestStamp, long skipped, long toStamp) {
         return new Search(Topic.LATEST, account, count, newestStamp, toStamp, toStamp, Accounts.none(), skipped);
+    }
+
+    /** Of a shard: the cursor from which a stream gives all that follows a stamp, as the page's only entry. It has none if that is trimmed. */
+    public static Search placeAfter(long stamp) {
+        return of(Topic.PLACE, 0, 0).before(stamp + 1);
     }
 
     public static Search eventsOf(Accounts accounts, int fullBytes) {

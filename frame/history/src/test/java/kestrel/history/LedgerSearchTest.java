@@ -468,7 +468,7 @@ class LedgerSearchTest {
         return selectedBy >= search.fromStamp()
                 && selectedBy < search.toStamp()
                 && switch (search.topic()) {
-                    case SLICES, CHECKPOINT, EVENTS, CLOSED -> false;
+                    case SLICES, CHECKPOINT, EVENTS, CLOSED, PLACE -> false;
                     case ACCOUNT, STATEMENT ->
                         record.postings.stream().anyMatch(posting -> posting.account == search.owner());
                     case ORDER -> record.orders.contains(List.of(search.owner(), search.id()));

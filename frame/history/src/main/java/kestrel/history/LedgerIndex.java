@@ -1,6 +1,5 @@
 package kestrel.history;
 
-import java.util.Collection;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -8,7 +7,6 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.NavigableSet;
 import java.util.Objects;
-import java.util.TreeSet;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.concurrent.atomic.AtomicLong;
@@ -20,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The index by which an account's or an order's records are found without reading the whole ledger. It is a row of trees of files, from
  * the ledger's start and from the end of each gap in it. Each file covers a {@link Stretch}, and only the trees' roots are in memory. One
- * worker extends it, and lets the {@link LedgerMerger} join the trees, while others search.
+ * worker extends it, the {@link LedgerMerger}'s joins the trees, and others search.
  */
 final class LedgerIndex {
     static final long NOWHERE = -1;
@@ -39,7 +37,7 @@ final class LedgerIndex {
     private final LinkedHashMap<Stretch, List<Stretch>> heads = new LinkedHashMap<>(16, 0.75f, true);
 
     /** Merged files that were found damaged, and have yet to be made again. */
-    private final NavigableSet<Stretch> distrusted = new TreeSet<>(BY_PLACE);
+    private final NavigableSet<Stretch> distrusted = new ConcurrentSkipListSet<>(BY_PLACE);
 
     private @Nullable StretchWriter writer;
     private volatile long stuckAt = NOWHERE;
@@ -117,9 +115,9 @@ final class LedgerIndex {
         return resumedAt;
     }
 
-    /** The roots that start at a position or later. Only for the index's own worker. */
-    Collection<Stretch> from(long position) {
-        return roots.tailMap(position).values();
+    /** The roots that start at a position or later. */
+    synchronized List<Stretch> from(long position) {
+        return List.copyOf(roots.tailMap(position).values());
     }
 
     /** The last root that starts before a position. */
@@ -176,11 +174,13 @@ final class LedgerIndex {
         return !distrusted.contains(merged) && merged.equals(Stretch.read(folder, merged.level(), merged.from()));
     }
 
-    /** It takes the place of its parts. A search that meets one of those meanwhile is as well served. */
-    void onMerged(Stretch merged) {
+    /** It takes the place of its parts, if those are still roots. A search that meets one of them meanwhile is as well served. */
+    synchronized void onMerged(Stretch merged, List<Stretch> parts) {
         distrusted.remove(merged);
-        roots.put(merged.from(), merged);
-        roots.subMap(merged.from(), false, merged.to().position(), false).clear();
+        if (parts.stream().allMatch(part -> part.equals(roots.get(part.from())))) {
+            roots.put(merged.from(), merged);
+            parts.stream().skip(1).forEach(part -> roots.remove(part.from()));
+        }
         changes.incrementAndGet();
     }
 
@@ -224,6 +224,10 @@ final class LedgerIndex {
             roots.replace(broken.from(), broken, leaf);
             return;
         }
+        dissolve(broken);
+    }
+
+    private synchronized void dissolve(Stretch broken) {
         distrusted.add(broken);
         Stretch root = at(broken.from());
         if (root != null && root.level() >= broken.level()) {
@@ -232,7 +236,7 @@ final class LedgerIndex {
     }
 
     /** To a position before any gap. */
-    private void goBackTo(long position) {
+    private synchronized void goBackTo(long position) {
         roots.tailMap(position).clear();
         gaps.clear();
         resumedAt = 0;

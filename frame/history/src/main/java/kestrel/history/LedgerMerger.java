@@ -17,8 +17,8 @@ import kestrel.protocol.operate.RetireBatch;
 import kestrel.protocol.operate.ReverseTrade;
 
 /**
- * Sums up each {@link Span#FAN_OUT} stretches of the {@link LedgerIndex} in a {@link MergedFile}, and as many of those in another, on that
- * index's worker. The smaller files stay, since a search goes down through them, and release 0.7.0 reads only the leaves.
+ * Sums up each {@link Span#FAN_OUT} stretches of the {@link LedgerIndex} in a {@link MergedFile}, and as many of those in another, on one
+ * worker. The smaller files stay, since a search goes down through them, and release 0.7.0 reads only the leaves.
  */
 final class LedgerMerger {
     private final Drafts drafts;
@@ -34,7 +34,8 @@ final class LedgerMerger {
     private volatile long idleAt;
 
     LedgerMerger(Drafts drafts, LedgerIndex index) {
-        this.drafts = drafts;
+        // The index's own worker has a draft too.
+        this.drafts = new Drafts(drafts.folder(), drafts.process() + ".merging", drafts.isRoomy());
         this.index = index;
         merger = new Merger(index.stretchBytes() / 2);
     }
@@ -58,9 +59,10 @@ final class LedgerMerger {
             lost.add(stuckAt);
         }
         stuckAt = LedgerIndex.NOWHERE;
+        long changes = index.changes();
         List<Stretch> parts = firstUnmerged();
         if (parts.isEmpty()) {
-            idleAt = index.changes();
+            idleAt = changes;
             return;
         }
         Stretch whole = Stretch.over(parts);
@@ -68,14 +70,12 @@ final class LedgerMerger {
             if (!index.isStored(whole)) {
                 write(whole, parts, ledger);
             }
-            index.onMerged(whole);
+            index.onMerged(whole, parts);
         } catch (MergedFile.Damaged damaged) {
             parts.stream()
                     .filter(part -> part.path(drafts.folder()).equals(damaged.path))
-                    .findAny()
-                    .ifPresentOrElse(index::onDamaged, () -> {
-                        throw damaged;
-                    });
+                    .forEach(index::onDamaged);
+            throw damaged;
         }
     }
 

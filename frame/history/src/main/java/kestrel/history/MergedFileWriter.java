@@ -17,8 +17,32 @@ final class MergedFileWriter {
 
     private record Listed(Row first, long offset) {}
 
-    /** @param part the bit that its rows get, or zero if they keep their own */
-    record Source(MergedFile file, int part) {}
+    /** A file that is being merged. */
+    static final class Source implements Comparable<Source> {
+        final MergedFile file;
+        private final int part;
+        private long rank;
+
+        /** @param part the bit that its rows get, or zero if they keep their own */
+        Source(MergedFile file, int part) {
+            this.file = file;
+            this.part = part;
+        }
+
+        private boolean next() {
+            if (!file.next()) {
+                return false;
+            }
+            file.row.parts = part == 0 ? file.row.parts : part;
+            rank = file.row.rank();
+            return true;
+        }
+
+        @Override
+        public int compareTo(Source other) {
+            return rank != other.rank ? Long.compare(rank, other.rank) : file.row.compareKeys(other.file.row);
+        }
+    }
 
     private final Drafts.Draft draft;
     private final Encoder head;
@@ -40,18 +64,15 @@ final class MergedFileWriter {
 
     /** Adds all the rows of other files, as one for each key. */
     void addAll(List<Source> sources) {
-        PriorityQueue<Source> unread = new PriorityQueue<>((one, other) -> one.file.row.compareKeys(other.file.row));
-        sources.stream().filter(source -> source.file.next()).forEach(unread::add);
+        PriorityQueue<Source> unread = new PriorityQueue<>();
+        sources.stream().filter(Source::next).forEach(unread::add);
         for (Row merged = new Row(); !unread.isEmpty(); add(merged)) {
             Row least = unread.element().file.row;
             merged.key(least.kind, least.first, least.second);
             while (!unread.isEmpty() && unread.element().file.row.compareKeys(merged) == 0) {
                 Source source = unread.remove();
-                if (source.part != 0) {
-                    source.file.row.parts = source.part;
-                }
                 merged.add(source.file.row);
-                if (source.file.next()) {
+                if (source.next()) {
                     unread.add(source);
                 }
             }

@@ -11,9 +11,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Makes {@link MergedFile}s, from a log's keys or from smaller files. One worker uses it. */
 final class Merger {
-    /** These take 7 MiB. */
-    private static final int MAX_ROWS_IN_MEMORY = 1 << 17;
-
     private static final int LEAST_ROWS_IN_MEMORY = 256;
     private static final int LOG_BYTES_PER_ROW = 128;
     private static final int MAX_RUNS = 64;
@@ -23,7 +20,7 @@ final class Merger {
 
     Merger(long segmentBytes) {
         rowsInMemory = Integer.highestOneBit(
-                Math.clamp(segmentBytes / LOG_BYTES_PER_ROW, LEAST_ROWS_IN_MEMORY, MAX_ROWS_IN_MEMORY));
+                Math.clamp(segmentBytes / LOG_BYTES_PER_ROW, LEAST_ROWS_IN_MEMORY, RowSorter.MAX_CAPACITY));
     }
 
     /** @param parts the smaller files, by their numbers among the parts */
@@ -108,7 +105,7 @@ final class Merger {
             }
             out.addAll(sources);
         } finally {
-            sources.forEach(source -> source.file().close());
+            sources.forEach(source -> source.file.close());
         }
     }
 }

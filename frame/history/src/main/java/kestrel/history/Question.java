@@ -7,6 +7,7 @@ import kestrel.protocol.Encoder;
 abstract class Question {
     final Mesh.Caller caller;
     final long askedNanos;
+    boolean hasBegun;
 
     // The process's thread sets these, and the worker reads them between its steps.
     volatile boolean isTurnOver;

@@ -20,6 +20,10 @@ final class Row {
         RETIRED_BATCH
     }
 
+    static final int RANK_BITS = 46;
+
+    private static final int FIRST_RANK_BITS = 35;
+    private static final int SECOND_RANK_BITS = 8;
     private static final Kind[] KINDS = Kind.values();
     private static final int KIND_BITS = 7;
     private static final int HAS_SECOND = 8;
@@ -83,6 +87,13 @@ final class Row {
         return kind != other.kind
                 ? kind.compareTo(other.kind)
                 : first != other.first ? Long.compare(first, other.first) : Long.compare(second, other.second);
+    }
+
+    /** Keys with different ranks sort as those do. It has {@link #RANK_BITS} bits, and tells all usual accounts and assets apart. */
+    long rank() {
+        long mostFirst = (1L << FIRST_RANK_BITS) - 1;
+        long ofSecond = first <= 0 || first >= mostFirst ? 0 : Math.clamp(second, 0, (1 << SECOND_RANK_BITS) - 1);
+        return ((long) kind.ordinal() << FIRST_RANK_BITS | Math.clamp(first, 0, mostFirst)) << SECOND_RANK_BITS | ofSecond;
     }
 
     /** As its difference from the row before. */

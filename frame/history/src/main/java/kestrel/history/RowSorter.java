@@ -15,10 +15,22 @@ final class RowSorter {
     private static final int HIGH = 5;
     private static final int WORDS = 6;
 
+    private static final int NUMBER_BITS = Long.SIZE - 1 - Row.RANK_BITS;
+    private static final int DIGIT_BITS = 10;
+
+    /** So many take 9 MiB. */
+    static final int MAX_CAPACITY = 1 << NUMBER_BITS;
+
     private final long[] rows;
 
-    /** A hash table of the rows' offsets plus one. Its halves later serve the sort. */
+    /** A hash table of the rows' offsets plus one. */
     private final int[] places;
+
+    /** For each row its {@link Row#rank} above its number, so that the sort seldom fetches a row. */
+    private long[] order;
+
+    private long[] spare;
+    private final int[] counts = new int[1 << DIGIT_BITS];
 
     private final Row row = new Row();
     private int size;
@@ -27,6 +39,8 @@ final class RowSorter {
     RowSorter(int capacity) {
         rows = new long[capacity * WORDS];
         places = new int[2 * capacity];
+        order = new long[capacity];
+        spare = new long[capacity];
     }
 
     boolean isFull() {
@@ -45,6 +59,7 @@ final class RowSorter {
             int at = places[place] - 1;
             if (at < 0) {
                 places[place] = size * WORDS + 1;
+                order[size] = added.rank() << NUMBER_BITS | size;
                 put(size++ * WORDS, added);
                 return;
             }
@@ -57,34 +72,56 @@ final class RowSorter {
 
     /** Leaves it empty. */
     void drainTo(MergedFileWriter out) {
-        int from = 0;
-        int to = places.length / 2;
-        for (int i = 0; i < size; i++) {
-            places[i] = i * WORDS;
+        for (int shift = NUMBER_BITS; shift < Long.SIZE; shift += DIGIT_BITS) {
+            sortByDigit(shift);
         }
-        for (int width = 1; width < size; width *= 2) {
-            for (int start = 0; start < size; start += 2 * width) {
-                merge(
-                        from + start,
-                        from + Math.min(size, start + width),
-                        from + Math.min(size, start + 2 * width),
-                        to + start);
+        for (int start = 0, end = 1; start < size; start = end++) {
+            while (end < size && order[end] >>> NUMBER_BITS == order[start] >>> NUMBER_BITS) {
+                end++;
             }
-            int sorted = to;
-            to = from;
-            from = sorted;
+            sortByKey(start, end);
         }
         for (int i = 0; i < size; i++) {
-            out.add(get(places[from + i]));
+            out.add(get(offsetOf(order[i])));
         }
         clear();
     }
 
-    private void merge(int start, int middle, int end, int into) {
-        for (int left = start, right = middle, to = into; left < middle || right < end; ) {
-            boolean takesLeft = right == end || (left < middle && isBefore(places[left], places[right]));
-            places[to++] = places[takesLeft ? left++ : right++];
+    private void sortByDigit(int shift) {
+        Arrays.fill(counts, 0);
+        for (int i = 0; i < size; i++) {
+            counts[(int) (order[i] >>> shift) & (counts.length - 1)]++;
         }
+        for (int digit = 0, start = 0; digit < counts.length; digit++) {
+            int count = counts[digit];
+            counts[digit] = start;
+            start += count;
+        }
+        for (int i = 0; i < size; i++) {
+            spare[counts[(int) (order[i] >>> shift) & (counts.length - 1)]++] = order[i];
+        }
+        long[] sorted = spare;
+        spare = order;
+        order = sorted;
+    }
+
+    /** A merge sort, for rows of one rank. */
+    private void sortByKey(int start, int end) {
+        if (end - start < 2) {
+            return;
+        }
+        int middle = (start + end) >>> 1;
+        sortByKey(start, middle);
+        sortByKey(middle, end);
+        System.arraycopy(order, start, spare, start, middle - start);
+        for (int left = start, right = middle, to = start; left < middle; to++) {
+            boolean takesLeft = right == end || isBefore(offsetOf(spare[left]), offsetOf(order[right]));
+            order[to] = takesLeft ? spare[left++] : order[right++];
+        }
+    }
+
+    private static int offsetOf(long ranked) {
+        return ((int) ranked & (MAX_CAPACITY - 1)) * WORDS;
     }
 
     private boolean isBefore(int one, int other) {

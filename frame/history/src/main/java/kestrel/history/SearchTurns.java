@@ -100,7 +100,7 @@ final class SearchTurns implements Agent {
                     .orElseThrow();
             Question next = line.questions.remove();
             waiting--;
-            if (isAbandoned(next, clock.getAsLong())) {
+            if (isAbandoned(next, clock.getAsLong()) || isTooLateToBegin(next, clock.getAsLong())) {
                 next.caller.answer(Question.later(0));
             } else {
                 run(line, next);
@@ -119,6 +119,7 @@ final class SearchTurns implements Agent {
         running = question;
         isRunningRefused = false;
         startedNanos = clock.getAsLong();
+        question.hasBegun = true;
         question.isTurnOver = false;
         question.isPageDue = isPageDue(question, startedNanos);
         worker = worker != null ? worker : workers.get();
@@ -140,6 +141,11 @@ final class SearchTurns implements Agent {
 
     private static boolean isPageDue(Question question, long nowNanos) {
         return nowNanos - question.askedNanos >= PAGE_NANOS;
+    }
+
+    /** In an overload, each line's first question would otherwise be one whose caller gives up before its answer comes. */
+    private static boolean isTooLateToBegin(Question question, long nowNanos) {
+        return !question.hasBegun && nowNanos - question.askedNanos >= question.patienceNanos() / 2;
     }
 
     private static boolean isAbandoned(Question question, long nowNanos) {

@@ -362,6 +362,8 @@ class LedgerSearchTest {
             try {
                 indexAll();
                 merger.work(files, areGapsLost);
+            } catch (MergedFile.Damaged _) {
+                // The index has noted it.
             } catch (LogFiles.Unreadable gap) {
                 if (!areGapsLost) {
                     throw gap;

@@ -87,6 +87,22 @@ class SearchTurnsTest implements Worker {
         assertThat(nanos).isEqualTo(endless.patienceNanos());
     }
 
+    @Test
+    void anOverloadGetsAsManyAnswersAsTheWorkerCanGive() {
+        int steps = 40;
+        for (int i = 0; i < 3000; i++) {
+            ask("heavy", "gateway-0", steps, true);
+            if (i % 3 == 0) {
+                tasks.remove().run();
+            }
+        }
+
+        assertThat(answered)
+                .filteredOn(asked -> asked.said == Historian.Answer.FOUND)
+                .hasSize(1000)
+                .allMatch(asked -> asked.answeredNanos - asked.askedNanos < asked.patienceNanos());
+    }
+
     @Override
     public <T> void submit(Supplier<T> task, Consumer<T> done) {
         tasks.add(() -> done.accept(task.get()));
@@ -102,6 +118,10 @@ class SearchTurnsTest implements Worker {
     }
 
     private Asked ask(String key, String gateway, int steps) {
+        return ask(key, gateway, steps, false);
+    }
+
+    private Asked ask(String key, String gateway, int steps, boolean takesOneTurn) {
         Asked[] made = new Asked[1];
         Mesh.Caller caller = new Mesh.Caller() {
             @Override
@@ -117,10 +137,12 @@ class SearchTurnsTest implements Worker {
             @Override
             public void answer(Encoder answer) {
                 made[0].said = new Decoder().wrap(answer).code(Historian.Answer.values());
+                made[0].answeredNanos = nanos;
                 answered.add(made[0]);
             }
         };
         made[0] = new Asked(caller, key, steps);
+        made[0].takesOneTurn = takesOneTurn;
         turns.add(made[0]);
         return made[0];
     }
@@ -129,6 +151,8 @@ class SearchTurnsTest implements Worker {
         final String key;
         final int neededSteps;
         int steps;
+        long answeredNanos;
+        boolean takesOneTurn;
         boolean isWaiting = true;
         Historian.Answer said = Historian.Answer.FAILED;
 
@@ -158,7 +182,7 @@ class SearchTurnsTest implements Worker {
                 assertThat(++steps).as("the search stops in the end").isLessThan(100_000);
                 nanos += STEP_NANOS;
                 turns.step(nanos);
-            } while (steps < neededSteps && !isTurnOver);
+            } while (steps < neededSteps && (takesOneTurn || !isTurnOver));
             return steps == neededSteps;
         }
 

@@ -45,7 +45,7 @@ public final class SliceWriter {
         output().u8(LATE_BYTE);
     }
 
-    /** In place of {@link #late}, where only these accounts' requests are: their timers have fired. They are in rising order. */
+    /** In place of {@link #late}, where only these accounts' requests are: their timers have fired, or an operator has stopped them. They are in rising order. */
     public void lateFor(List<Long> accounts) {
         output().u8(LATE_FOR_BYTE).list(accounts, (account, to) -> to.varint(account));
     }
@@ -91,6 +91,16 @@ public final class SliceWriter {
 
     public void endPause(int pair) {
         LaneRecord.END_PAUSE.start(output()).varint(pair);
+    }
+
+    public void endExpired() {
+        LaneRecord.END_EXPIRED.start(output());
+    }
+
+    /** See {@link LaneRecord#NUMBERED_LIMIT}. */
+    public void tripForOwner(long account, int asset, long number) {
+        ValueLimit.trip(account, asset)
+                .write(LaneRecord.NUMBERED_LIMIT.start(output()).varint(number));
     }
 
     public void resume() {

@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongConsumer;
 import kestrel.log.Archive;
 import kestrel.log.Folder;
 import kestrel.log.Log;
@@ -61,7 +62,13 @@ public final class Historian implements Agent {
     /** It belongs to the worker of {@link #searches}. */
     private final ReversedTrades reversed = new ReversedTrades();
 
+    /** For a process that cannot have the ledger. */
     public Historian(Host host, Archive archive, Folder indexFolder) {
+        this(host, archive, indexFolder, _ -> {});
+    }
+
+    /** @param demand has funds commit a later stamp than the one given, even if it is idle */
+    public Historian(Host host, Archive archive, Folder indexFolder, LongConsumer demand) {
         this.host = host;
         this.archive = archive;
         this.indexFolder = indexFolder;
@@ -70,7 +77,7 @@ public final class Historian implements Agent {
         MarketIndex marketIndex = new MarketIndex(drafts, index);
         ledgerIndexer = new LedgerIndexer(host, archive, drafts, index, marketIndex, failedReads);
         market = new MarketHistorian(
-                host, archive, marketIndex, new LogFiles().telling(failedReads.of(ServiceNames.SETTLEMENT)));
+                host, archive, marketIndex, new LogFiles().telling(failedReads.of(ServiceNames.SETTLEMENT)), demand);
         checkpoints =
                 new Checkpoints(host, new Folder(indexFolder.disk(), Checkpoints.FOLDER, indexFolder.clusterId()));
         orderIndexer = new OrderIndexer(host, this::recordOf, failedReads);

@@ -4,14 +4,23 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardWatchEventKinds;
+import java.nio.file.WatchService;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import kestrel.cli.Invocation;
+import kestrel.cli.operate.PendingAction;
 import kestrel.cluster.ClusterFolder;
 import kestrel.cluster.ClusterPlan;
+import kestrel.cluster.Credential;
+import kestrel.protocol.operate.SetWitness;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -99,7 +108,7 @@ class PayoutLogTest {
     }
 
     @Test
-    void theWitnessThatInitMakesServesOneMachineUntilItIsMoved() throws IOException {
+    void theWitnessThatInitMakesServesOneMachineUntilItIsMoved() throws IOException, InterruptedException {
         Invocation.in(files.resolve("real"), "init", "--shards=2", "--matching=2", "--gateways=1")
                 .output();
         try (TestCluster real = new TestCluster(ClusterFolder.open(files.resolve("real")))) {
@@ -108,17 +117,90 @@ class PayoutLogTest {
             String[] packed = {"--to=" + files.resolve("packed")};
             assertThat(real.run("pack 127.0.0.1", packed).err()).contains("venue witness");
 
+            moveAsIfInterrupted(real, files.resolve("wrong"));
             real.succeed("venue witness " + files.resolve("shared"));
+            assertThat(real.succeed("venue show"))
+                    .contains(files.resolve("shared").toString());
             ClusterFolder.deleteTree(files.resolve("real-witness"));
             withdraw(real, "shared").output();
             real.succeed("pack 127.0.0.1", packed);
 
-            ClusterFolder.deleteTree(files.resolve("shared"));
+            Files.move(files.resolve("shared"), files.resolve("renamed"));
+            assertThat(withdraw(real, "renamed").err()).contains("witness_away");
+            real.succeed("venue witness " + files.resolve("renamed"));
+            withdraw(real, "renamed").output();
+
+            ClusterFolder.deleteTree(files.resolve("renamed"));
             assertThat(withdraw(real, "lost").err()).contains("witness_away");
             real.succeed("venue witness " + files.resolve("new") + " --force --epoch=9");
             withdraw(real, "lost").output();
             assertThat(real.succeed("venue show")).contains("open,0,9,");
         }
+    }
+
+    @Test
+    @Tag("external")
+    void custodyPaysNothingThatIsBookedByHandAndFollowsTheOldVenueBack() throws IOException, InterruptedException {
+        try (TestCluster old = new TestCluster(files.resolve("old"), "--witness=" + files.resolve("witness"))) {
+            old.upAndFund();
+            old.succeed("key issue custody --access=read --accounts=all", "--out=" + files.resolve("custody.toml"));
+            old.succeed("backup", "--to=" + files.resolve("backup"));
+            withdraw(old, "undone").output();
+            assertThat(paidBy(old)).containsExactly("undone");
+
+            try (TestCluster restored = restore("restored", files.resolve("backup"), "--no-archive")) {
+                restored.succeed("account freeze 1");
+                restored.succeed("venue rebook");
+                restored.succeed("audit");
+                assertThat(paidBy(restored)).isEmpty();
+
+                String history = restored.succeed("venue show")
+                        .lines()
+                        .toList()
+                        .getLast()
+                        .split(",", -1)[1];
+                old.succeed("venue open --supersede=" + history);
+                withdraw(old, "back").output();
+                assertThat(statusOfFeed(old, "history=" + history)).isEqualTo(410);
+                assertThat(statusOfFeed(old, "history=" + (Long.parseLong(history) + 1)))
+                        .isEqualTo(503);
+                assertThat(paidBy(old)).containsExactly("back");
+                old.handle.processes().killAllForGood();
+
+                restored.succeed("venue witness " + files.resolve("new") + " --force --epoch=9");
+                assertThat(withdraw(restored, "back").output()).contains("booked only");
+                restored.succeed("venue open");
+                assertThat(paidBy(restored)).isEmpty();
+                assertThat(restored.succeed("ledger")).containsPattern(",back,operator-\\d+,,,true\n");
+                restored.succeed("audit");
+            }
+        }
+    }
+
+    /** Leaves the action pending, in the file that the command had for it. */
+    private static void moveAsIfInterrupted(TestCluster venue, Path place) throws IOException, InterruptedException {
+        Path pending = Files.createDirectories(venue.folder.path().resolve("pending"));
+        try (WatchService watcher = pending.getFileSystem().newWatchService()) {
+            pending.register(watcher, StandardWatchEventKinds.ENTRY_CREATE);
+            venue.succeed("venue witness " + place);
+            Path name = (Path) watcher.take().pollEvents().getFirst().context();
+            new PendingAction(new SetWitness(place.toString(), 0)).save(pending.resolve(name));
+        }
+    }
+
+    private int statusOfFeed(TestCluster venue, String query) throws IOException, InterruptedException {
+        Credential key = venue.folder.operator();
+        HttpRequest request = HttpRequest.newBuilder(URI.create(urlOf(venue) + "/v1/ledger?" + query))
+                .header("Authorization", "Bearer " + key.id() + ":" + key.secret())
+                .build();
+        try (HttpClient http = HttpClient.newHttpClient()) {
+            return http.send(request, HttpResponse.BodyHandlers.discarding()).statusCode();
+        }
+    }
+
+    private static String urlOf(TestCluster venue) {
+        return venue.folder.url(Objects.requireNonNull(
+                venue.folder.member("gateway-0").endpoints().http()));
     }
 
     private Invocation withdraw(TestCluster venue, String reference) throws IOException {
@@ -148,12 +230,10 @@ class PayoutLogTest {
     }
 
     private Run custody(TestCluster venue) throws IOException, InterruptedException {
-        String url = venue.folder.url(Objects.requireNonNull(
-                venue.folder.member("gateway-0").endpoints().http()));
         Process python = new ProcessBuilder(
                         "/usr/bin/python3",
                         "../../examples/custody.py",
-                        url,
+                        urlOf(venue),
                         "--key=" + files.resolve("custody.toml"),
                         "--books=" + files.resolve("books.db"))
                 .redirectErrorStream(true)

@@ -212,9 +212,9 @@ final class MeshBackend implements Backend {
             return;
         }
         link.call(
-                        MessageType.SEARCH,
-                        Historian.question(service, search.toStamp() - 1, search),
-                        answer -> page.accept(Historian.pageIn(answer)));
+                MessageType.SEARCH,
+                Historian.question(service, search.toStamp() - 1, search),
+                answer -> page.accept(Historian.pageIn(answer)));
     }
 
     @Override

@@ -33,7 +33,12 @@ final class LedgerIndexer {
     private final Work merging = new Work("ledger-merge", MERGE_RETRY_NANOS);
 
     LedgerIndexer(
-            Host host, Archive archive, Drafts drafts, LedgerIndex index, MarketIndex marketIndex, FailedReads failedReads) {
+            Host host,
+            Archive archive,
+            Drafts drafts,
+            LedgerIndex index,
+            MarketIndex marketIndex,
+            FailedReads failedReads) {
         this.host = host;
         this.archive = archive;
         this.index = index;
@@ -102,7 +107,8 @@ final class LedgerIndexer {
             worker.submit(() -> attempt(() -> task.accept(ledger, isLost)), failure -> {
                 dueAt = failure.isEmpty() ? 0 : host.platform().nanos() + retryNanos;
                 if (!failing && !failure.isEmpty()) {
-                    host.platform().note("cannot index the ledger, so searches will be slow until that works: " + failure);
+                    host.platform()
+                            .note("cannot index the ledger, so searches will be slow until that works: " + failure);
                 }
                 failing = !failure.isEmpty();
             });

@@ -93,7 +93,8 @@ final class Row {
     long rank() {
         long mostFirst = (1L << FIRST_RANK_BITS) - 1;
         long ofSecond = first <= 0 || first >= mostFirst ? 0 : Math.clamp(second, 0, (1 << SECOND_RANK_BITS) - 1);
-        return ((long) kind.ordinal() << FIRST_RANK_BITS | Math.clamp(first, 0, mostFirst)) << SECOND_RANK_BITS | ofSecond;
+        return ((long) kind.ordinal() << FIRST_RANK_BITS | Math.clamp(first, 0, mostFirst)) << SECOND_RANK_BITS
+                | ofSecond;
     }
 
     /** As its difference from the row before. */

@@ -93,7 +93,10 @@ class MergedFileTest {
     private Row anyRow() {
         Row row = switch (random.nextInt(3)) {
             case 0 -> new Row().key(Row.Kind.RETIRED_BATCH, random.nextLong(), random.nextLong());
-            case 1 -> new Row().key(Row.Kind.ACCOUNT, random.nextInt(5000) * (random.nextBoolean() ? 1 : 1L << 30), 0).withId(random.nextLong());
+            case 1 ->
+                new Row()
+                        .key(Row.Kind.ACCOUNT, random.nextInt(5000) * (random.nextBoolean() ? 1 : 1L << 30), 0)
+                        .withId(random.nextLong());
             default ->
                 new Row()
                         .key(Row.Kind.SUM, random.nextInt(5000), random.nextInt(4) * 200)

@@ -106,7 +106,8 @@ class ResumedGapTest extends FixScene {
         Visit(@Nullable ReportCursor from) {
             var options = cluster.blueprint.clientOptions(0).accounts(Accounts.range(ACCOUNT, ACCOUNT));
             Host host = world.host("visitor-" + ++visits);
-            Client client = host.start(platform -> new Client(platform, from == null ? options : options.from(from), this));
+            Client client =
+                    host.start(platform -> new Client(platform, from == null ? options : options.from(from), this));
             await(client::isReady);
             host.post(() -> {
                 var _ = client.sync().thenRun(() -> isSynced = true);

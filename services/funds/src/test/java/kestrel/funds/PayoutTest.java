@@ -484,6 +484,29 @@ class PayoutTest {
         assertThat(restored.pay("w", OUT)).isEqualTo(done(1, 1, 2));
     }
 
+    @Test
+    void aBatchOfWhichNothingWasPaidHereKeepsItsContentsThroughARestore() {
+        Site old = new Site().witnessed();
+        Site restored = new Site().witnessed().restoredAs(7);
+        Row tooMuch = new Row(ANN, USD, -5000);
+        old.pay("w", tooMuch);
+        assertThat(restored.operate(new SetHalted(false))).isEmpty();
+
+        assertThat(restored.client.ask(new Call.Transfers(1, "w", "other", 0, List.of(tooMuch, OUT))))
+                .isEqualTo(refused(Reason.BATCH_MISMATCH));
+        assertThat(restored.pay("w", tooMuch)).isEqualTo(failed(1, 2, Reason.INSUFFICIENT_FUNDS));
+    }
+
+    @Test
+    void aSecondRestoreDoesNotInheritTheRightToBookByHand() {
+        Site site = new Site().witnessed().restoredAs(7);
+        assertThat(site.operate(new SetWitness("/new", 5))).isEmpty();
+        assertThat(site.restoredAs(8).operate(new ClaimWitness(History.UNKNOWN)))
+                .isEmpty();
+
+        assertThat(site.pay("w", OUT)).isEqualTo(refused(Reason.VENUE_HALTED));
+    }
+
     private static Reply failed(int repeated, long epoch, Reason reason) {
         return new Reply.Transferred(
                 1, 1, repeated, List.of(new Reply.Transferred.Failure(0, reason)), epoch, false, false);

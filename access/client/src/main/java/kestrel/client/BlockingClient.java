@@ -13,6 +13,7 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntPredicate;
 import java.util.function.LongConsumer;
+import java.util.function.UnaryOperator;
 import kestrel.platform.Agent;
 import kestrel.protocol.Request;
 import kestrel.protocol.Venue;
@@ -32,7 +33,13 @@ import kestrel.runtime.LoopThread;
  * Methods throw {@link ClientException} if they fail or the client has stopped.
  */
 public final class BlockingClient implements AutoCloseable {
-    private record Offer(Request request, long tag, CompletableFuture<Void> taken) {}
+    private record Offer(Request request, long tag, CompletableFuture<Void> taken) {
+        /** Returns false if the client has taken the request. Otherwise it never will. */
+        synchronized boolean withdraw() {
+            taken.cancel(false);
+            return taken.isCompletedExceptionally();
+        }
+    }
 
     /** What the client's thread owns. Each calling thread has at most one offer waiting. */
     private static final class Driver implements Agent {
@@ -55,21 +62,29 @@ public final class BlockingClient implements AutoCloseable {
             return offerWaiting() || (!drains.isEmpty() && client.outstanding() == 0) ? nowNanos : due;
         }
 
+        /** An offer that must wait holds up no other thread's, which may be a cancel or for another partition. */
         private boolean offerWaiting() {
             int before = offers.size();
-            ClientException failure = client.failure();
-            while (!offers.isEmpty()) {
-                if (offers.getFirst().taken.isCancelled()) {
-                    offers.removeFirst();
-                } else if (failure != null) {
-                    offers.removeFirst().taken.completeExceptionally(failure);
-                } else if (client.offer(offers.getFirst().request, offers.getFirst().tag)) {
-                    offers.removeFirst().taken.complete(null);
-                } else {
-                    break;
+            for (int left = before; left > 0; left--) {
+                Offer offer = offers.removeFirst();
+                if (!settle(offer)) {
+                    offers.add(offer);
                 }
             }
             return offers.size() < before;
+        }
+
+        /** Returns false if it must wait. */
+        private boolean settle(Offer offer) {
+            ClientException failure = client.failure();
+            synchronized (offer) {
+                if (failure != null) {
+                    offer.taken.completeExceptionally(failure);
+                } else if (!offer.taken.isDone() && client.offer(offer.request, offer.tag)) {
+                    offer.taken.complete(null);
+                }
+                return offer.taken.isDone();
+            }
         }
     }
 
@@ -122,9 +137,10 @@ public final class BlockingClient implements AutoCloseable {
                 driver.offers.add(offer);
                 return offer.taken;
             });
-        } finally {
-            // If the wait failed, the request must not leave later.
-            offer.taken.cancel(false);
+        } catch (RuntimeException e) {
+            if (offer.withdraw()) {
+                throw e;
+            }
         }
     }
 
@@ -158,12 +174,12 @@ public final class BlockingClient implements AutoCloseable {
 
     /** See {@link Client#cancelAfter}. */
     public boolean cancelAfter(long account, long timerName, Duration timeout) {
-        return await(client -> client.cancelAfter(account, timerName, timeout));
+        return act(client -> client.cancelAfter(account, timerName, timeout));
     }
 
     /** See {@link Client#cancelOnDisconnect}. */
     public boolean cancelOnDisconnect(long account, long timerName, Duration grace) {
-        return await(client -> client.cancelOnDisconnect(account, timerName, grace));
+        return act(client -> client.cancelOnDisconnect(account, timerName, grace));
     }
 
     /** {@code rows} runs on the client's thread. */
@@ -201,22 +217,22 @@ public final class BlockingClient implements AutoCloseable {
 
     /** See {@link Client#transfer}. */
     public TransferBatch.Result transfer(TransferBatch batch, LongConsumer progress) {
-        return await(client -> client.transfer(batch, progress));
+        return act(client -> client.transfer(batch, progress));
     }
 
     /** See {@link Client#operate}. */
     public Venue operate(Operation operation) {
-        return await(client -> client.operate(operation));
+        return act(client -> client.operate(operation));
     }
 
     /** See {@link Client#operate(long, Operation)}. */
     public Venue operate(long id, Operation operation) {
-        return await(client -> client.operate(id, operation));
+        return act(client -> client.operate(id, operation));
     }
 
     /** See {@link Client#cancelOrdersOfKey}. */
     public long cancelOrdersOfKey(String keyId) {
-        return await(client -> client.cancelOrdersOfKey(keyId));
+        return act(client -> client.cancelOrdersOfKey(keyId));
     }
 
     /** See {@link Client#venue}. */
@@ -226,7 +242,7 @@ public final class BlockingClient implements AutoCloseable {
 
     /** See {@link Client#rebook}. */
     public Reply.Unbooked rebook(int partition, boolean books, long from) {
-        return await(client -> client.rebook(partition, books, from));
+        return act(client -> client.rebook(partition, books, from));
     }
 
     /** See {@link Client#sync}. */
@@ -279,25 +295,48 @@ public final class BlockingClient implements AutoCloseable {
     }
 
     private <T> T await(Function<Client, CompletableFuture<T>> start) {
+        return await(start, UnaryOperator.identity());
+    }
+
+    /** For a call with an effect, which is in doubt if the wait for it ends early. */
+    private <T> T act(Function<Client, CompletableFuture<T>> start) {
+        return await(start, ClientException::cutShortBy);
+    }
+
+    /** {@code onceStarted} makes the failure of a call that has started, from what has ended the wait for its result. */
+    private <T> T await(Function<Client, CompletableFuture<T>> start, UnaryOperator<RuntimeException> onceStarted) {
         if (isOwnThread()) {
             throw new IllegalStateException("a listener cannot wait for its own client");
         }
         CompletableFuture<Client> turn = new CompletableFuture<>();
         CompletableFuture<T> result = turn.thenCompose(start);
         loop.post(() -> turn.complete(driver.client));
+        try {
+            waitFor(result);
+        } catch (RuntimeException e) {
+            throw turn.cancel(false) ? e : onceStarted.apply(e);
+        }
+        return loop.await(result);
+    }
+
+    /** Throws if the result cannot come. */
+    private void waitFor(CompletableFuture<?> result) {
         while (!isDoneSoon(result) && driver.thread.isAlive()) {
-            if (holdsUpListener()) {
-                turn.cancel(false);
+            if (holdsUpListener() && !result.isDone()) {
                 throw new IllegalStateException(
                         "this call waits for the listener, which waits for a lock that the caller holds;"
                                 + " call without the lock, and take checkpoints in the listener's onCheckpoint");
             }
         }
-        if (!result.isDone() && !loop.ended().toCompletableFuture().isCompletedExceptionally()) {
+        if (result.isDone()) {
+            return;
+        }
+        if (!loop.ended().toCompletableFuture().isCompletedExceptionally()) {
             // The thread has ended, which it does only for a client that has stopped.
             throw Objects.requireNonNull(driver.client.failure());
         }
-        return loop.await(result);
+        // This throws what has ended the thread.
+        loop.await(result);
     }
 
     private boolean isOwnThread() {

@@ -52,6 +52,13 @@ public final class ClientException extends RuntimeException {
                         true);
     }
 
+    /** The failure of a call that has left, and whose outcome the program's own code keeps it from learning. */
+    static ClientException cutShortBy(Throwable cause) {
+        ClientException failure = new ClientException(UNKNOWN, "it may have taken effect before this: " + cause);
+        failure.initCause(cause);
+        return failure;
+    }
+
     /** Whether the venue gives every copy of the call this answer, whenever it comes. */
     boolean holdsForEveryCopy() {
         return reason != null && !reason.retryable() && reason != Reason.FORBIDDEN;
@@ -69,7 +76,7 @@ public final class ClientException extends RuntimeException {
 
     /**
      * The call, or a part of it, may or may not have taken effect: it timed out, its client or key ended once it had been
-     * sent, or the venue turned down only a later copy or a later row.
+     * sent, the program's own code cut it short, or the venue turned down only a later copy or a later row.
      */
     public boolean inDoubt() {
         return inDoubt;

@@ -101,7 +101,7 @@ final class TransferSender {
                             .filter(this::isOwn)
                             .count();
                     decided += rows.stream().filter(this::isOwn).count();
-                    progress.accept(decided);
+                    tellProgress();
                     onChunkDecided(reply);
                 })
                 .exceptionally(failure -> {
@@ -109,6 +109,14 @@ final class TransferSender {
                             chunksWithRows > counted ? ClientException.afterEffect(failure) : failure);
                     return null;
                 });
+    }
+
+    private void tellProgress() {
+        try {
+            progress.accept(decided);
+        } catch (RuntimeException e) {
+            throw ClientException.cutShortBy(e);
+        }
     }
 
     private Call inSession(Call.Transfers chunk) {

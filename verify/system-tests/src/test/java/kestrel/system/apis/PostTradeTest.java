@@ -8,11 +8,13 @@ import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
+import java.util.function.LongConsumer;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import kestrel.cli.Invocation;
 import kestrel.client.BlockingClient;
 import kestrel.client.Checkpoint;
+import kestrel.client.ClientException;
 import kestrel.client.Event;
 import kestrel.client.Report;
 import kestrel.client.ReportListener;
@@ -38,6 +40,8 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junit.jupiter.api.TestInstance;
 import org.junit.jupiter.api.Timeout;
 import tools.jackson.databind.JsonNode;
@@ -265,6 +269,27 @@ class PostTradeTest {
             assertThat(inOnCursor.join().cursor().shards()).isEqualTo(2);
             assertThat(heard).containsExactly(Event.ACCEPTED, Event.RESTING);
         }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aTransferThatTheProgramsOwnCodeCutsShortIsInDoubt(boolean byLock) {
+        Object lock = new Object();
+        TransferBatch batch = new TransferBatch("cut-short-" + ann, List.of(new Call.Transfers.Row(ann, 1, 1)));
+        LongConsumer progress = _ -> {
+            if (!byLock) {
+                throw new IllegalArgumentException("the program's own bug");
+            }
+            synchronized (lock) {
+                lastId++;
+            }
+        };
+        synchronized (lock) {
+            assertThatThrownBy(() -> venue.operator().transfer(batch, progress))
+                    .isInstanceOfSatisfying(ClientException.class, e -> assertThat(e.inDoubt()).isTrue());
+        }
+
+        assertThat(venue.operator().transfer(batch, _ -> {}).repeated()).isEqualTo(1);
     }
 
     /** Bob sweeps so many of Ann's bids. None of the orders is tracked. */

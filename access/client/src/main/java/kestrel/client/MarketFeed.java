@@ -6,17 +6,14 @@ import java.net.URI;
 import java.net.URLEncoder;
 import java.net.http.HttpClient;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.Base64;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import kestrel.platform.Address;
 import kestrel.protocol.History;
-import kestrel.protocol.PairState;
 import kestrel.protocol.market.Depth;
 import kestrel.protocol.market.Item;
-import kestrel.protocol.market.PairNews;
 import kestrel.protocol.market.Update;
 import org.jspecify.annotations.Nullable;
 
@@ -38,11 +35,13 @@ public final class MarketFeed implements AutoCloseable {
     private volatile @Nullable MarketSocket socket;
     private volatile boolean closed;
     private @Nullable ClientException failure;
-    private @Nullable Item first;
     private String problem = "no market data has come";
-    private final long pairCount;
-    /** Those whose depth has come from the present gateway. */
-    private final Set<Integer> started = new HashSet<>();
+    private final FollowedPairs followed;
+    /** What the next polls give, before anything more from a gateway. */
+    private final ArrayDeque<Item> due = new ArrayDeque<>();
+
+    /** Whether those end the books of relisted pairs, which are stale until then. */
+    private boolean owesEnds;
 
     private long history = History.UNKNOWN;
     private int gateway;
@@ -59,7 +58,7 @@ public final class MarketFeed implements AutoCloseable {
         }
         String path = "/v1/market?pairs=" + URLEncoder.encode(String.join(",", pairs), UTF_8)
                 + (withOrders ? "&with_orders=true" : "");
-        pairCount = pairs.stream().distinct().count();
+        followed = new FollowedPairs(pairs.stream().distinct().count(), withOrders);
         this.endpoints = List.copyOf(endpoints);
         streams = endpoints.stream().map(url -> stream(url, path, options)).toList();
         authorization =
@@ -88,10 +87,11 @@ public final class MarketFeed implements AutoCloseable {
 
     private static MarketFeed start(MarketFeed feed, Duration timeout) throws InterruptedException {
         try {
-            feed.first = feed.poll(timeout);
-            if (feed.first == null) {
+            Item first = feed.poll(timeout);
+            if (first == null) {
                 throw new ClientException(ClientException.TIMED_OUT, feed.problem);
             }
+            feed.due.addFirst(first);
             return feed;
         } catch (InterruptedException | RuntimeException e) {
             feed.close();
@@ -105,8 +105,8 @@ public final class MarketFeed implements AutoCloseable {
      * @throws ClientException if the feed cannot go on, as with {@code bad_key}, {@code unknown_pair} or {@code history_ended}
      */
     public @Nullable Item poll(Duration timeout) throws InterruptedException {
-        Item item = first;
-        first = null;
+        Item item = due.poll();
+        owesEnds &= !due.isEmpty();
         long startNanos = System.nanoTime();
         long timeoutNanos = TimeUnit.NANOSECONDS.convert(timeout);
         for (long leftNanos = Math.max(0, timeoutNanos); item == null && leftNanos >= 0 && !closed; ) {
@@ -121,7 +121,7 @@ public final class MarketFeed implements AutoCloseable {
 
     /** False from when a poll loses the gateway until polls have brought every pair's depth from the next. Some books are stale meanwhile. */
     public boolean isConnected() {
-        return started.size() == pairCount && !closed;
+        return followed.areStarted() && !owesEnds && !closed;
     }
 
     /** The one in which all its numbers count. A restore ends the feed. */
@@ -157,10 +157,8 @@ public final class MarketFeed implements AutoCloseable {
             case MarketSocket.Arrived(Item item) -> {
                 if (item instanceof Depth depth) {
                     history = depth.history();
-                    started.add(depth.pair());
-                } else if (item instanceof PairNews news && news.notice().pair().state() == PairState.RELISTED) {
-                    started.remove(news.pair());
                 }
+                owesEnds = due.addAll(followed.onItem(item));
                 failuresInARow = 0;
                 silenceNanos = LEAST_SILENCE_NANOS;
                 expect(false);
@@ -201,7 +199,7 @@ public final class MarketFeed implements AutoCloseable {
     private void leave(MarketSocket current, String why) {
         current.close();
         socket = null;
-        started.clear();
+        followed.onGatewayLost();
         problem = endpoint() + ": " + why;
         gateway = (gateway + 1) % streams.size();
         dueNanos = System.nanoTime() + (++failuresInARow < streams.size() ? 0 : RETRY_NANOS);

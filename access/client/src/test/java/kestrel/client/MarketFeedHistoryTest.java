@@ -1,6 +1,7 @@
 package kestrel.client;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -22,6 +23,7 @@ import kestrel.protocol.Encoder;
 import kestrel.protocol.PairState;
 import kestrel.protocol.market.Auction;
 import kestrel.protocol.market.Depth;
+import kestrel.protocol.market.Item;
 import kestrel.protocol.market.ItemCodec;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -33,15 +35,12 @@ class MarketFeedHistoryTest {
     private static final String KEY_HEADER = "Sec-WebSocket-Key: ";
 
     private volatile long history = 1;
+    private volatile int pair;
 
     @Test
     void aFeedDoesNotGoOnInAnotherHistory() throws Exception {
-        try (ServerSocket server = new ServerSocket(0, 0, InetAddress.ofLiteral("127.0.0.1"))) {
-            Thread.ofVirtual().start(() -> serve(server));
-            Address address = new Address("127.0.0.1", server.getLocalPort());
-            ClientOptions options = new ClientOptions(List.of(address), "key", "secret");
-            try (MarketFeed feed =
-                    MarketFeed.open(options, List.of(URI.create("http://" + address)), List.of("A"), PATIENCE)) {
+        try (ServerSocket server = listen()) {
+            try (MarketFeed feed = open(server)) {
                 history = 2;
 
                 assertThatThrownBy(() -> {
@@ -53,6 +52,37 @@ class MarketFeedHistoryTest {
                                 ClientException.class, e -> assertThat(e.code()).isEqualTo("history_ended"));
             }
         }
+    }
+
+    @Test
+    void aBookEndsIfItsPairWasRelistedBetweenTwoConnections() throws Exception {
+        try (ServerSocket server = listen();
+                MarketFeed feed = open(server)) {
+            LocalBook book = new LocalBook(0);
+            pair = 1;
+
+            while (book.state() != PairState.RELISTED) {
+                Item item = requireNonNull(feed.poll(PATIENCE));
+                book.apply(item);
+                if (item.pair() == 1) {
+                    assertThat(feed.isConnected()).isFalse();
+                }
+            }
+
+            assertThat(feed.isConnected()).isTrue();
+        }
+    }
+
+    private ServerSocket listen() throws IOException {
+        ServerSocket server = new ServerSocket(0, 0, InetAddress.ofLiteral("127.0.0.1"));
+        Thread.ofVirtual().start(() -> serve(server));
+        return server;
+    }
+
+    private static MarketFeed open(ServerSocket server) throws InterruptedException {
+        Address address = new Address("127.0.0.1", server.getLocalPort());
+        ClientOptions options = new ClientOptions(List.of(address), "key", "secret");
+        return MarketFeed.open(options, List.of(URI.create("http://" + address)), List.of("A"), PATIENCE);
     }
 
     /** Side by side, since on a busy host the feed dials again before its last handshake has ended. */
@@ -81,7 +111,7 @@ class MarketFeedHistoryTest {
     }
 
     /** The depth's seq is its history. */
-    private static void answer(List<String> request, long current, OutputStream out)
+    private void answer(List<String> request, long current, OutputStream out)
             throws IOException, NoSuchAlgorithmException {
         if (request.getFirst().contains("&history=") && !request.getFirst().contains("&history=" + current)) {
             String body = "{\"error\":\"history_ended\"}";
@@ -100,7 +130,7 @@ class MarketFeedHistoryTest {
                         + ItemCodec.SUBPROTOCOL + "\r\nSec-WebSocket-Accept: "
                         + Base64.getEncoder().encodeToString(proof) + "\r\n\r\n")
                 .getBytes(ISO_8859_1));
-        Depth depth = new Depth(0, current, 0, List.of(), List.of(), current, PairState.OPEN, Auction.NONE);
+        Depth depth = new Depth(pair, current, 0, List.of(), List.of(), current, PairState.OPEN, Auction.NONE);
         Encoder message = ItemCodec.write(depth, new Encoder());
         out.write(new Encoder().u8(0x82).u8(message.size()).raw(message).toArray());
     }

@@ -101,11 +101,17 @@ final class Executions {
         }
     }
 
-    /** The shard's label is not the session's name for an order, if the session had that name for another. */
+    /**
+     * The shard's label is not the session's name for an order, if the session had that name for another. And the shard keeps none for an
+     * untracked order, to which a drop copy has given the label of a replace.
+     */
     private OrderState asKnown(OrderState state, int row) {
-        return dropCopy || row == NONE || store.tableState() != TableState.EXACT
-                ? state
-                : labelled(state, orders.nameOf(row));
+        if (row == NONE || store.tableState() != TableState.EXACT) {
+            return state;
+        } else if (dropCopy) {
+            return state.label().isEmpty() ? labelled(state, orders.state(row).label()) : state;
+        }
+        return labelled(state, orders.nameOf(row));
     }
 
     /** Whether the event is about an order of this session's whose first events are gone. */
@@ -270,8 +276,7 @@ final class Executions {
                 event.event == Event.FILL || event.event == Event.TRIGGERED || (amends && event.event != Event.DONE);
         if (changed
                 && (held || (dropCopy && (state.filled() > 0 || state.label().isEmpty())))) {
-            // A replace does not give a plain order a label.
-            OrderState kept = state.label().isEmpty() ? state : renamed;
+            OrderState kept = state.label().isEmpty() && !dropCopy ? state : renamed;
             orders.putOrder(account, id, event.pair, side, kept, firstTrade);
         }
         if (cause != null && position != NO_REPORT) {

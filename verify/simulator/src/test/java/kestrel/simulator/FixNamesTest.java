@@ -37,6 +37,25 @@ class FixNamesTest extends FixScene {
         ann.send(cancel("c", "2", 1)).expectOnly("150=4|37=1");
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aDropCopyKeepsTheNameThatAReplaceGaveAnOrderWithNoLabel(boolean isTracked) {
+        ScriptedFirm copy = dropCopy().logOn(0, "|9002=1");
+        Request order = new Request().limit(1, 7, 0, Side.BUY, TimeInForce.GTC, 9, 10);
+        fromDesk(isTracked ? order.withOnce() : order, new Request().replace(1, 8, 0, 7, 10, 10).withLabel("second"));
+        copy.expectOnly("150=0|11=7", "150=5|11=second|41=7");
+
+        copy.logOn(1, "|9002=1");
+        fromDesk(new Request().replace(1, 9, 0, 7, 11, 10));
+        bobSells(1, 11);
+        fromDesk(new Request().cancel(1, 10, 0, 7));
+        fromDesk(new Request().limit(1, 7, 0, Side.BUY, TimeInForce.GTC, 9, 10).withLabel(isTracked ? "other" : ""));
+        assertThat(copy.settle())
+                .extracting(report -> report.get(150) + " " + report.get(11))
+                .startsWith("5 second", "F second", "4 second")
+                .doesNotContain("0 second");
+    }
+
     @Test
     void aResentReplaceLeavesNoNameBehind() {
         ann.send(buy("1", 1, 10, 10)).expect("150=0");

@@ -54,6 +54,8 @@ final class Attachment {
     /** Zero if the partition's leader gives none. */
     private long rank = UNRANKED;
 
+    private boolean takesRank = true;
+
     private boolean progressed;
     private long progressNanos;
 
@@ -125,6 +127,11 @@ final class Attachment {
         return rank;
     }
 
+    /** A rank that comes from now on may be above that of a logon which the firm has made since. */
+    void takeNoRank() {
+        takesRank = false;
+    }
+
     /** Attaches with its rank. One whose partition was away has none, and takes that of the others, unless that is zero too. */
     void release(long othersRank) {
         isHeld = false;
@@ -194,7 +201,7 @@ final class Attachment {
 
     /** Throws {@link ClientException} if the session cannot go on. */
     void onAttached(Reply.Attached reply) {
-        if (isHeld && rank == UNRANKED) {
+        if (isHeld && rank == UNRANKED && takesRank) {
             rank = reply.rank();
         }
         if (isHeld || reply.epoch() != epoch) {

@@ -26,6 +26,9 @@ final class Attachments {
     /** Whether they wait for the firm. See {@link ClientOptions#awaitsFirm}. */
     private boolean areHeld;
 
+    /** Whether they have had all the ranks that they need, so that the firm's logon has been answered. */
+    private boolean haveRanks;
+
     Attachments(Platform platform, ClientOptions options) {
         areHeld = options.awaitsFirm;
         this.platform = platform;
@@ -43,6 +46,9 @@ final class Attachments {
         }
         if (areHeld) {
             made.hold();
+        }
+        if (haveRanks) {
+            made.takeNoRank();
         }
         return made;
     }
@@ -76,7 +82,11 @@ final class Attachments {
         if (areHeld && all.stream().anyMatch(each -> each.rank() == 0)) {
             release(0);
         }
-        return areHeld && holdsForNeeded(Attachment::isRankedAndHeld, outages, listing);
+        if (areHeld && !haveRanks && holdsForNeeded(Attachment::isRankedAndHeld, outages, listing)) {
+            haveRanks = true;
+            all.forEach(Attachment::takeNoRank);
+        }
+        return areHeld && haveRanks;
     }
 
     /** Returns false if they were not held. */

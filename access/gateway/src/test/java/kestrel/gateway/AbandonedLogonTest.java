@@ -60,6 +60,22 @@ class AbandonedLogonTest {
         new Logon(0, 0).confirm().assertTrades();
     }
 
+    @Test
+    void aLogonDoesNotOutrankALaterOneInAPartitionThatItDidWithout() {
+        rig.run(100);
+        rig.backends[0].absentPartition = 1;
+        Logon early = new Logon(0, 0);
+        Logon live = new Logon(1, 0).confirm();
+        rig.await(live.user.client::isReady);
+        rig.backends[0].absentPartition = -1;
+        rig.run(4000);
+
+        assertThat(early.confirm().user.failure()).isEqualTo("session_taken");
+        live.user.send(buy(3, 1, 0));
+        rig.await(() -> live.user.client.outstanding() == 0 || live.user.client.failure() != null);
+        assertThat(live.user.story()).containsExactly("1 accepted");
+    }
+
     /** It has come as far as the answer that lets the firm send. */
     private final class Logon {
         final Rig.User user;

@@ -43,7 +43,7 @@ No seed but the last fails every time, and no other promise was broken. Cold cod
 | Funds members | `up` for a standby's moved member had not returned after 50 s, with the live site dead (seen once) |
 | The ledger | A trade in the first entry after a gap cannot be reversed or listed. `/v1/fills` may fail after a recent gap until the index has passed it |
 | Memory | No limit counts funds' `PartFills`, which matters only with every table full at once ([figures](bugs/backlog-beside-full-books.md)) |
-| FIX | Names that `PossDup` replaces add, or another API's during a gap or an absence, are not checked against a session's room. With little memory, a session that had cancelled everything was refused an order 2 s later (seen once). A Logon that was given up can still [displace a later one](bugs/abandoned-logon-takes-a-websockets-session.md) that had `ResetSeqNumFlag`, if it had none itself |
+| FIX | Names that `PossDup` replaces add, or another API's during a gap or an absence, are not checked against a session's room. With little memory, a session that had cancelled everything was refused an order 2 s later (seen once) |
 | Gateways | For about 60 ms, one that starts beside a stalled twin may start a stream at that twin's old end, which brings reports from before it connected. As the transfer lane goes, a gateway can close its market feeds as cut off, since it judges by answers up to 1 s old (seen twice) |
 | Splits | The Java library of `a553feb1` does not make a freeze wait for the new partition |
 

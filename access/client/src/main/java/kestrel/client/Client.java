@@ -168,7 +168,8 @@ public final class Client extends ClientCalls implements Agent {
      * Copies a request, to be sent until it has an answer. The tag comes back with that answer and with its events.
      *
      * @return false, having done nothing, if the client is not ready, if its window is full, while it attaches to a new partition
-     *     that has the account, or for a new order while the account's first {@link #cancelOnDisconnect} is under way
+     *     that has the account, or for a new order while the account's first {@link #cancelOnDisconnect} is under way. For a partition
+     *     that is away, the last two end in a refusal after half a second
      */
     public boolean offer(Request request, long tag) {
         return offer(request, tag, request.resent);
@@ -178,16 +179,14 @@ public final class Client extends ClientCalls implements Agent {
         if (request.action == Action.REMOVE) {
             throw new IllegalArgumentException("only the venue makes removals");
         }
-        if (!ready
-                || outstanding() >= window
-                || (timers.isArming(request.account) && (request.action == Action.NEW || request.placesLevels()))) {
+        if (!ready || outstanding() >= window) {
             return false;
         }
         Listing listing = markets().listing();
         Attachment attachment = attachments.get(listing.partitionOf(request.account));
         boolean away = attachment.isLate() || outages.refuses(attachment, request);
         // A partition that was added while the client ran takes requests once its attach has succeeded.
-        if (!away && !attachment.isStarted()) {
+        if (!away && (!attachment.isStarted() || timers.holdsBack(request))) {
             return false;
         }
         Window open = attachment.window;
@@ -390,7 +389,7 @@ public final class Client extends ClientCalls implements Agent {
 
     @Override
     public long step(long nowNanos) {
-        long outageDue = outages.step(nowNanos, gateway.isImpaired());
+        long outageDue = outages.step(nowNanos, gateway.isImpaired(), timers);
         if (failure == null
                 && !ready
                 && subscribed

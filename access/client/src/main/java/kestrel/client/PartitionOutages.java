@@ -44,7 +44,7 @@ final class PartitionOutages {
     }
 
     /** Silence counts only while the gateway says that it lacks something. Returns when to call it next. */
-    long step(long nowNanos, boolean gatewayImpaired) {
+    long step(long nowNanos, boolean gatewayImpaired, Timers timers) {
         if (!gatewayImpaired) {
             partitions.clear();
             away = 0;
@@ -59,7 +59,7 @@ final class PartitionOutages {
             Partition partition = partitions.get(i);
             Attachment attachment = attachments.get(i);
             boolean awaited =
-                    !attachment.isRankedAndHeld() && (!attachment.isStarted() || attachment.window.hasUnanswered());
+                    !attachment.isRankedAndHeld() && (!attachment.isStarted() || attachment.window.hasUnanswered() || timers.isArmingIn(i));
             if (partition.heard || !awaited) {
                 // The wait starts at the first step in which there is something to wait for.
                 partition.heard = !awaited;

@@ -26,6 +26,7 @@ public final class Proxy {
     private long question;
     private long asked;
     private long answered;
+    private @Nullable Runnable retry;
 
     Proxy(Client client, Platform platform, Attachments partitions, Timers timers, LongConsumer ask) {
         this.client = client;
@@ -85,6 +86,11 @@ public final class Proxy {
         return client.offer(request, tag, isCopy);
     }
 
+    /** Runs the task once, in the client's next step. Not all that lets it take a request again is told to its listener. */
+    public void whenOfferMaySucceed(Runnable task) {
+        retry = task;
+    }
+
     /** The question that a new fence waits for. One that was there before the firm could send needs none. */
     long onFenced() {
         return whenFirmMaySend.isDone() ? ++question : 0;
@@ -124,6 +130,11 @@ public final class Proxy {
         if (asked < question) {
             asked = question;
             ask.accept(question);
+        }
+        Runnable due = retry;
+        if (due != null) {
+            retry = null;
+            due.run();
         }
     }
 }

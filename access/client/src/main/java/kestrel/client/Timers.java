@@ -8,6 +8,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.LongToIntFunction;
 import java.util.stream.Stream;
 import kestrel.platform.Agent;
+import kestrel.protocol.Action;
+import kestrel.protocol.Request;
 import kestrel.protocol.funds.AccountCall;
 import kestrel.protocol.funds.AccountCall.Timer.Step;
 import kestrel.protocol.funds.AccountReply.TimerState;
@@ -89,9 +91,16 @@ final class Timers {
                 });
     }
 
-    /** Whether an order of the account would overtake the start of the timer that is to guard it. */
-    boolean isArming(long account) {
-        return !arming.isEmpty() && arming.containsKey(account);
+    /** Whether it is an order that would overtake the start of the timer that is to guard it. */
+    boolean holdsBack(Request request) {
+        return !arming.isEmpty()
+                && arming.containsKey(request.account)
+                && (request.action == Action.NEW || request.placesLevels());
+    }
+
+    /** Whether orders may be held back until this partition answers. */
+    boolean isArmingIn(int partition) {
+        return arming.keySet().stream().anyMatch(account -> partitionOf.applyAsInt(account) == partition);
     }
 
     Guard guardIn(int partition) {

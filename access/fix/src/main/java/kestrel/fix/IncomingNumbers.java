@@ -2,15 +2,24 @@ package kestrel.fix;
 
 import java.util.NavigableSet;
 import java.util.TreeSet;
+import java.util.stream.LongStream;
 import kestrel.protocol.Decoder;
 import kestrel.protocol.Encoder;
 
 /** What a session remembers of its client's MsgSeqNums: which are decided, and the origin by which funds knows each message. */
 final class IncomingNumbers {
+    /** Twice the most that can be undecided, so that {@link #fold} writes less than it drops. */
+    private static final int FOLD_AT = 2 * OrderEntry.MAX_UNDECIDED;
+
     private final SessionStore sessionStore;
 
     /** Those that have had their answer while an earlier one has not. */
     private final NavigableSet<Long> answered = new TreeSet<>();
+
+    /** Every message up to this one is decided, but for those that are {@link #stillOpen}. */
+    private long foldedSeq;
+
+    private final NavigableSet<Long> stillOpen = new TreeSet<>();
 
     private long decidedSeq;
 
@@ -40,10 +49,42 @@ final class IncomingNumbers {
         while (!answered.isEmpty() && answered.first() <= seq) {
             answered.removeFirst();
         }
+        if (foldedSeq <= seq && foldedSeq != 0) {
+            foldedSeq = 0;
+            stillOpen.clear();
+        }
+    }
+
+    /** A Logon must have a higher number, or the new messages that follow it would be taken for copies. */
+    long usedSeq() {
+        return Math.max(decidedSeq, foldedSeq);
+    }
+
+    /** Whether one request that waits has let many answers gather behind it. All messages up to {@code lastSeq} have been read. */
+    boolean isFoldDue(long lastSeq) {
+        return answered.size() >= FOLD_AT && lastSeq - foldedSeq >= FOLD_AT;
+    }
+
+    /** Keeps the few undecided messages up to this one, in place of the many that have been answered. */
+    void fold(long lastSeq, LongStream undecided) {
+        foldThrough(lastSeq);
+        undecided.forEach(stillOpen::add);
+        writeFold();
+    }
+
+    private void foldThrough(long seq) {
+        foldedSeq = seq;
+        stillOpen.clear();
+        answered.headSet(seq, true).clear();
+    }
+
+    private void writeFold() {
+        sessionStore.writeNumber(SessionStoreRecord.DECIDED_AHEAD, foldedSeq);
+        stillOpen.forEach(seq -> sessionStore.writeNumber(SessionStoreRecord.STILL_OPEN, seq));
     }
 
     boolean isAnswered(long seq) {
-        return !answered.isEmpty() && answered.contains(seq);
+        return (!answered.isEmpty() && answered.contains(seq)) || (seq <= foldedSeq && seq > decidedSeq && !stillOpen.contains(seq));
     }
 
     int answeredAhead() {
@@ -88,7 +129,7 @@ final class IncomingNumbers {
         firstOriginSeq = 0;
         firstLogonSeq = 0;
         upgradeSeq = 0;
-        answered.clear();
+        forgetAnswered();
     }
 
     /** Follows a {@link #restart} at a Logon. An engine may bring its numbers from a session that this session store knows nothing of. */
@@ -112,7 +153,7 @@ final class IncomingNumbers {
     void loadOrigins(Decoder in, int format) {
         upgradeSeq = format > 2 ? in.varint() : 0;
         firstOrigin = format > 3 ? in.i32() : 0;
-        answered.clear();
+        forgetAnswered();
     }
 
     /** Its part of a record of progress, beyond {@link #decidedSeq}. */
@@ -125,11 +166,27 @@ final class IncomingNumbers {
         firstLogonSeq = format > 3 ? in.varint() : 0;
     }
 
+    private void forgetAnswered() {
+        foldThrough(0);
+        answered.clear();
+    }
+
     void restateAnswered() {
+        if (foldedSeq != 0) {
+            writeFold();
+        }
         answered.forEach(seq -> sessionStore.writeNumber(SessionStoreRecord.ANSWERED, seq));
     }
 
     void loadAnswered(Decoder in) {
         answered.add(in.varint());
+    }
+
+    void loadFold(Decoder in) {
+        foldThrough(in.varint());
+    }
+
+    void loadStillOpen(Decoder in) {
+        stillOpen.add(in.varint());
     }
 }

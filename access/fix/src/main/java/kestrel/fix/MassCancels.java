@@ -2,8 +2,10 @@ package kestrel.fix;
 
 import com.paritytrading.philadelphia.fix44.FIX44Tags;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.Set;
+import kestrel.protocol.Listing;
 import kestrel.protocol.Reason;
 import kestrel.protocol.Request;
 import kestrel.protocol.TextIds;
@@ -23,6 +25,9 @@ final class MassCancels {
     private final Logon logon;
     private final MessageStore store;
     private final Set<MassCancel> open = new LinkedHashSet<>();
+    /** Accounts whose orders have waited in vain for one, until it is answered for them. */
+    private final Set<Long> overdue = new HashSet<>();
+
     private final Request part = new Request();
 
     MassCancels(OrderEntry entry, VenueSession venue, Logon logon, MessageStore store) {
@@ -32,12 +37,18 @@ final class MassCancels {
         this.store = store;
     }
 
-    boolean isEmpty() {
-        return open.isEmpty();
-    }
-
     boolean threaten(long account) {
         return !open.isEmpty() && open.stream().anyMatch(mass -> mass.threatens(account));
+    }
+
+    void onWaitedInVain(long account) {
+        overdue.add(account);
+    }
+
+    /** Whether the account's partition is keeping one unanswered, so that another order need not wait to learn that. */
+    boolean isOverdueFor(long account) {
+        Listing listing = venue.client().markets().listing();
+        return overdue.stream().anyMatch(other -> listing.partitionOf(other) == listing.partitionOf(account));
     }
 
     void start(Ticket ticket, int pair) {
@@ -60,6 +71,7 @@ final class MassCancels {
         if (!mass.isWaiting()) {
             conclude(ticket, mass);
         }
+        overdue.removeIf(other -> !threaten(other));
     }
 
     private Set<Long> scope(Ticket ticket, int pair) {

@@ -4,6 +4,7 @@ import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.LongPredicate;
 import kestrel.protocol.Decoder;
 import org.jspecify.annotations.Nullable;
 
@@ -34,6 +35,11 @@ final class MassScopes {
         if (!scopes.isEmpty()) {
             scopes.headMap(decidedSeq, true).clear();
         }
+    }
+
+    /** Writes nothing, since a scope that outlives its mass cancel does no harm. */
+    void dropIf(LongPredicate isAnswered) {
+        scopes.keySet().removeIf(isAnswered::test);
     }
 
     void restate() {

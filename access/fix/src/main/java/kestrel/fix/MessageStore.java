@@ -45,6 +45,7 @@ final class MessageStore {
     final OrderNames names;
     final MassScopes scopes;
     final QuotedPairs quoted;
+    final OwedReversals owedReversals;
     final EarlierRejects earlierRejects = new EarlierRejects();
     final EndedOrders ended = new EndedOrders();
     final Delivery delivery = new Delivery();
@@ -68,6 +69,12 @@ final class MessageStore {
     /** The SendingTime of the Logon with which the sequences last started, or zero if that is not known. */
     private long resetSentMicros;
 
+    /** The same for the last Logon since then, or zero. */
+    private long resumeSentMicros;
+
+    /** How far the client's numbers had come when they last started again, or zero. */
+    private long seqBeforeReset;
+
     private long history = History.FIRST;
     private TableState tableState = TableState.EXACT;
     private int loadedVersion = FORMAT_VERSION;
@@ -84,6 +91,7 @@ final class MessageStore {
         this.sessionStore = sessionStore;
         scopes = new MassScopes(sessionStore);
         quoted = new QuotedPairs(sessionStore);
+        owedReversals = new OwedReversals(sessionStore);
         orders = new OrderTable(sessionStore, this::nextSeq, trades, salt);
         names = orders.names;
         messages = new StoredMessages(sessionStore);
@@ -116,12 +124,16 @@ final class MessageStore {
     }
 
     /** Before the first write of a connection that goes on with the session's numbers. */
-    void resume(long logonSeq) {
+    void resume(Logon logon) {
         delivery.resume(nextSeq);
         if (loadedVersion != FORMAT_VERSION) {
-            incoming.upgradeAt(logonSeq, loadedVersion, random.nextInt());
+            incoming.upgradeAt(logon.seq(), loadedVersion, random.nextInt());
             upgrade();
             restate();
+        }
+        if (context.isActive(Rulebook.V0_8)) {
+            resumeSentMicros = logon.sentMicros();
+            sessionStore.writeNumber(SessionStoreRecord.LOGON_SENT, resumeSentMicros);
         }
     }
 
@@ -134,6 +146,7 @@ final class MessageStore {
             orders.clearInFlight();
             ended.clear();
             quoted.clear();
+            owedReversals.clear();
             earlierRejects.clear();
             delivery.restart();
             delivery.onSent(nextSeq - 1);
@@ -142,9 +155,16 @@ final class MessageStore {
         reset(logon, reply);
     }
 
-    /** Whether it is a reset that the client sent before the last one, and so has given up. Any other Logon is judged by its number. */
+    /**
+     * Whether the client sent it before a Logon that has been taken, and so has given it up. Numbers order two Logons only if neither is a
+     * reset, so the others are ordered by their times. A client's clock may step back, so one that is no reset must also have a number that
+     * fits the old sequence.
+     */
     boolean isOutdated(Logon logon) {
-        return logon.reset() && logon.sentMicros() < resetSentMicros;
+        if (logon.reset()) {
+            return logon.sentMicros() < Math.max(resetSentMicros, resumeSentMicros);
+        }
+        return logon.sentMicros() < resetSentMicros && seqBeforeReset != 0 && logon.seq() > seqBeforeReset;
     }
 
     long history() {
@@ -214,6 +234,8 @@ final class MessageStore {
      */
     void reset(Logon logon, Supplier<PlainMessage> reply) {
         resetSentMicros = logon.sentMicros();
+        seqBeforeReset = incoming.usedSeq();
+        resumeSentMicros = 0;
         List<StoredMessages.Copy> owed = messages.copy(seq -> delivery.of(seq) != Delivery.Sent.YES).stream()
                 .flatMap(message -> Stream.ofNullable(message.afterReset()))
                 .map(message -> delivery.of(message.seq()) == Delivery.Sent.NEVER ? message : message.asPossResend())
@@ -288,6 +310,14 @@ final class MessageStore {
     void confirm(long outSeq, long inSeq) {
         delivery.onConfirmed(outSeq);
         confirmation = confirmation == null ? new Confirmation(outSeq, inSeq) : confirmation;
+    }
+
+    /** Keeps what a session remembers from growing while one of its requests waits, as for a partition that is away. */
+    void foldAnswers(long lastSeq, Undecided undecided) {
+        if (incoming.isFoldDue(lastSeq) && context.isActive(Rulebook.V0_8)) {
+            incoming.fold(lastSeq, undecided.seqs());
+            scopes.dropIf(incoming::isAnswered);
+        }
     }
 
     /** Whether a block is due although nothing is to be sent. {@code lazily} leaves out mere movement. */
@@ -432,7 +462,7 @@ final class MessageStore {
         accounts.write(out);
         incoming.writeOrigins(out.varint(history));
         if (context.hasPublicIds()) {
-            out.varint(resetSentMicros);
+            out.varint(resetSentMicros).varint(seqBeforeReset);
         }
         sessionStore.finish();
         senders.restate();
@@ -443,6 +473,10 @@ final class MessageStore {
         orders.restateInFlight();
         scopes.restate();
         quoted.restate();
+        owedReversals.restate();
+        if (resumeSentMicros != 0) {
+            sessionStore.writeNumber(SessionStoreRecord.LOGON_SENT, resumeSentMicros);
+        }
         delivery.restate(sessionStore);
         cursor.restate();
     }
@@ -471,6 +505,8 @@ final class MessageStore {
                 history = loadedVersion > 2 ? in.varint() : History.FIRST;
                 incoming.loadOrigins(in, loadedVersion);
                 resetSentMicros = loadedVersion > 3 && in.hasRemaining() ? in.varint() : 0;
+                seqBeforeReset = loadedVersion > 3 && in.hasRemaining() ? in.varint() : 0;
+                resumeSentMicros = 0;
                 senders.onRestatementLoaded();
                 cursor.onRestatementLoaded();
             }
@@ -489,6 +525,9 @@ final class MessageStore {
             case SENDER -> senders.load(in);
             case ROWS_RESTATED -> messages.onRowsRestated(in.varint());
             case ANSWERED -> incoming.loadAnswered(in);
+            case DECIDED_AHEAD -> incoming.loadFold(in);
+            case STILL_OPEN -> incoming.loadStillOpen(in);
+            case LOGON_SENT -> resumeSentMicros = in.varint();
             case DELIVERY -> delivery.load(in);
             case REPORTS_FROM -> cursor.loadReportsFrom(in);
             default -> {}
@@ -500,6 +539,7 @@ final class MessageStore {
     private void loadSmallTables(SessionStoreRecord kind, Decoder in) {
         scopes.load(kind, in);
         quoted.load(kind, in);
+        owedReversals.load(kind, in);
         if (kind == SessionStoreRecord.RESTATEMENT) {
             earlierRejects.clear();
         } else if (kind == SessionStoreRecord.NAMELESS_REJECT) {

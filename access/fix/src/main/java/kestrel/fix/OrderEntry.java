@@ -59,13 +59,13 @@ final class OrderEntry {
 
     final CancelOnDisconnect cancelOnDisconnect;
     final WriteAhead writeAhead;
+    final Undecided undecided = new Undecided();
     private final VenueSession venue;
     private final SessionContext context;
     private final Logon logon;
     private final MessageStore store;
     private final Rejects rejects;
     private final StatusRequests statusRequests;
-    private final Undecided undecided = new Undecided();
     private final Request request = new Request();
     private final MassCancels massCancels;
     private final RetryClock clock;
@@ -73,8 +73,6 @@ final class OrderEntry {
     private @Nullable Ticket parked;
 
     private boolean arming;
-    /** Whether an order has waited in vain for the mass cancels that are open, so that the next need not. */
-    private boolean waitedInVain;
 
     OrderEntry(
             VenueSession venue,
@@ -387,14 +385,14 @@ final class OrderEntry {
     private void offerOnceSafe(Ticket ticket) {
         if (!massCancels.threaten(ticket.account)) {
             armAndOffer(ticket);
-        } else if (waitedInVain) {
+        } else if (massCancels.isOverdueFor(ticket.account)) {
             turnDown(ticket, Reason.OVERLOADED);
         } else {
             park(ticket);
             venue.then(venue.pause(MASS_CANCEL_WAIT), _ -> {
                 if (ticket.equals(parked) && !arming) {
                     parked = null;
-                    waitedInVain = true;
+                    massCancels.onWaitedInVain(ticket.account);
                     turnDown(ticket, Reason.OVERLOADED);
                 }
             });
@@ -593,7 +591,6 @@ final class OrderEntry {
     private void onDecided(Ticket ticket, long account, @Nullable Reason denial) {
         if (ticket.mass != null) {
             massCancels.onAnswer(ticket, ticket.mass, account, denial);
-            waitedInVain &= !massCancels.isEmpty();
             if (parked != null && !arming && !massCancels.threaten(parked.account)) {
                 armAndOffer(parked);
             }

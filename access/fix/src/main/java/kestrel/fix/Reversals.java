@@ -7,10 +7,12 @@ import com.paritytrading.philadelphia.fix44.FIX44Enumerations.ExecTypeValues;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import kestrel.client.Report;
 import kestrel.protocol.OrderState;
+import kestrel.protocol.Rulebook;
 import kestrel.protocol.funds.Fate;
 
 /**
@@ -26,7 +28,7 @@ final class Reversals {
     private final VenueSession venue;
     private final SessionContext context;
     private final MessageStore store;
-    /** In order. All wait while the first does. */
+    /** In order. Each also waits for the earlier ones of its account's partition. */
     private final ArrayDeque<Inquiry> waiting = new ArrayDeque<>();
 
     private final List<Runnable> sequels = new ArrayList<>();
@@ -55,6 +57,31 @@ final class Reversals {
         return !waiting.isEmpty();
     }
 
+    /** Whether the session store has all that wait, which it cannot before the venue has the rules of 0.8.0. */
+    boolean areStored() {
+        return waiting.isEmpty()
+                || waiting.stream().allMatch(inquiry -> store.owedReversals.contains(inquiry.order.reversal));
+    }
+
+    /** For when the client that was asking funds has stopped. They must all be stored. */
+    void suspend() {
+        waiting.clear();
+    }
+
+    /** Takes up those that an earlier client has left in the session store. */
+    void resume() {
+        for (Report reversal : store.owedReversals.all().reversed()) {
+            if (!store.accounts().contains(reversal.account)) {
+                store.owedReversals.remove(reversal);
+            } else if (waiting.stream().noneMatch(inquiry -> inquiry.order.reversal.equals(reversal))) {
+                Inquiry inquiry = search(reversal);
+                waiting.addFirst(inquiry);
+                findOrder(inquiry);
+            }
+        }
+        advance();
+    }
+
     /** Runs the sequel once every reversal so far has been reported. */
     void afterAll(Runnable sequel) {
         sequels.add(sequel);
@@ -69,11 +96,21 @@ final class Reversals {
     }
 
     void onReversal(Report reversal) {
-        Inquiry inquiry = search(reversal);
-        ReversedOrder order = inquiry.order;
-        if (!dropCopy && !order.hasFill() && reachesTrade(inquiry)) {
+        Inquiry inquiry = search(reversal.copy());
+        if (!dropCopy && !inquiry.order.hasFill() && reachesTrade(inquiry)) {
             return;
         }
+        waiting.add(inquiry);
+        findOrder(inquiry);
+        advance();
+        if (inquiry.equals(waiting.peekLast()) && context.isActive(Rulebook.V0_8)) {
+            store.owedReversals.add(inquiry.order.reversal);
+        }
+    }
+
+    private void findOrder(Inquiry inquiry) {
+        ReversedOrder order = inquiry.order;
+        Report reversal = order.reversal;
         if (order.isLevel) {
             // What the table or funds has under its id is another order.
             order.end();
@@ -85,11 +122,9 @@ final class Reversals {
                 order.end();
             }
         }
-        waiting.add(inquiry);
         if (order.isUnknown()) {
             askFunds(inquiry);
         }
-        advance();
     }
 
     /** A session store starts with its session, unless funds dropped an earlier one, or a restore did. */
@@ -106,7 +141,7 @@ final class Reversals {
         inquiry.isOwn = true;
     }
 
-    /** The session's later reports wait for the answer, since no report could be true both of an open order and of one that is over. */
+    /** The trade cancel waits for the answer, since no report could be true both of an open order and of one that is over. */
     private void askFunds(Inquiry inquiry) {
         Report reversal = inquiry.order.reversal;
         var call = venue.client().orderThatHad(reversal.account, reversal.clientOrderId, reversal.tradeSeq);
@@ -141,8 +176,16 @@ final class Reversals {
     }
 
     private void advance() {
-        while (!waiting.isEmpty() && !waiting.element().order.isUnknown()) {
-            tell(waiting.remove());
+        BitSet heldUp = new BitSet();
+        for (int left = waiting.size(); left > 0; left--) {
+            Inquiry inquiry = waiting.remove();
+            int partition = context.markets().listing().partitionOf(inquiry.order.reversal.account);
+            if (inquiry.order.isUnknown() || heldUp.get(partition)) {
+                heldUp.set(partition);
+                waiting.add(inquiry);
+            } else {
+                tell(inquiry);
+            }
         }
         while (waiting.isEmpty() && !sequels.isEmpty()) {
             sequels.removeFirst().run();
@@ -169,10 +212,11 @@ final class Reversals {
         execution.tradeTimeMicros = reversal.tradeTimeMicros;
         execution.setCause(reversal);
         store.send(execution);
+        store.owedReversals.remove(reversal);
     }
 
     private Inquiry search(Report reversal) {
-        Inquiry inquiry = new Inquiry(reversal.copy());
+        Inquiry inquiry = new Inquiry(reversal);
         for (StoreReader record = new StoreReader(store.sessionStore, store.sessionStore.start()); record.next(); ) {
             if (record.kind.isMessage()) {
                 inquiry.firstMillis = Math.min(inquiry.firstMillis, record.madeMillis);

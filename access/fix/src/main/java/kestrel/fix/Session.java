@@ -430,7 +430,7 @@ final class Session implements SessionContext, Inbound.Listener {
             store.resetIn(listing.history(), logon, () -> Inbound.reply(logon, store));
             store.incoming.beginAt(logon.seq());
         } else {
-            store.resume(logon.seq());
+            store.resume(logon);
             store.send(Inbound.reply(logon, store));
         }
         Confirmations confirmations = new Confirmations(store, seat.unconfirmedBytes());
@@ -493,6 +493,7 @@ final class Session implements SessionContext, Inbound.Listener {
         if (stage == Stage.OVER || !store.sessionStore.canSeal(nowNanos) || !open.venue.maySeal()) {
             return more;
         }
+        store.foldAnswers(open.inbound.expected() - 1, open.venue.entry.undecided);
         long decided = open.venue.entry.decidedSeq(open.inbound.expected());
         boolean lazily = stage != Stage.ENDING && nowNanos - sealedNanos < PROGRESS_NANOS;
         if (store.hasNews(decided, lazily)) {

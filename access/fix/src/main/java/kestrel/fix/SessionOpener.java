@@ -174,11 +174,11 @@ final class SessionOpener {
     /** The text of the Logout that refuses the Logon, or null. */
     private @Nullable String refusal(MessageStore store) {
         String unfit = store.isOutdated(logon)
-                ? "stale: SendingTime is before that of the Logon which last started this session's sequences"
+                ? "stale: SendingTime is before that of a Logon which this session has had"
                 : misfit(store);
-        long decidedSeq = store.incoming.decidedSeq();
-        return unfit == null && !startsAgain(store) && logon.seq() <= decidedSeq
-                ? Inbound.tooLow(decidedSeq + 1, logon.seq())
+        long usedSeq = store.incoming.usedSeq();
+        return unfit == null && !startsAgain(store) && logon.seq() <= usedSeq
+                ? Inbound.tooLow(usedSeq + 1, logon.seq())
                 : unfit;
     }
 

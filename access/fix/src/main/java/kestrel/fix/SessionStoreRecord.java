@@ -57,7 +57,20 @@ enum SessionStoreRecord {
     /** An id that has become the alias of the order of the last report, and is no transient name. */
     REPORTED_ALIAS,
     /** An id that was that order's alias, and the number at which it is retired. */
-    REPORTED_ALIAS_RETIRED;
+    REPORTED_ALIAS_RETIRED,
+
+    // And these only once it has the rules of 0.8.0.
+
+    /** An incoming number up to which every message is decided, but for those in the {@link #STILL_OPEN} records that follow. */
+    DECIDED_AHEAD,
+    /** The number of one of those. */
+    STILL_OPEN,
+    /** One of the {@link OwedReversals}. */
+    REVERSAL_OWED,
+    /** The key of one that is owed no longer. */
+    REVERSAL_TOLD,
+    /** The SendingTime of the last Logon that went on with the session's numbers. */
+    LOGON_SENT;
 
     boolean isMessage() {
         return this == SESSION_MESSAGE || this == NOTICE || this == EXECUTION;

@@ -1,6 +1,7 @@
 package kestrel.fix;
 
 import java.util.Arrays;
+import java.util.stream.LongStream;
 import kestrel.state.Invariant;
 import org.jspecify.annotations.Nullable;
 
@@ -27,6 +28,10 @@ final class Undecided {
 
     long firstSeq(long ifNone) {
         return size == 0 ? ifNone : entries[first] >> 1;
+    }
+
+    LongStream seqs() {
+        return Arrays.stream(entries, first, end).filter(entry -> (entry & DECIDED) == 0).map(entry -> entry >> 1);
     }
 
     boolean contains(long seq) {

@@ -170,9 +170,9 @@ final class VenueSession implements ReportListener {
         return answer;
     }
 
-    /** Whether a block may end here, which it must not between a reversal and its report. */
+    /** Whether a block may end here, which it must not while a reversal is neither reported nor stored. */
     boolean maySeal() {
-        return !reversals.isWaiting();
+        return reversals.areStored();
     }
 
     CompletableFuture<Void> pause(Duration delay) {
@@ -328,6 +328,7 @@ final class VenueSession implements ReportListener {
         then(client.whenReady(), _ -> {
             noteSenders();
             entry.cancelOnDisconnect.start();
+            reversals.resume();
             catchUp();
         });
     }
@@ -390,9 +391,12 @@ final class VenueSession implements ReportListener {
         if (stopped) {
             return;
         }
-        if (reversals.isWaiting()) {
+        if (!reversals.areStored()) {
             context.onFailure(failure);
-        } else if (onOpen != null && failure.code().equals("session_taken")) {
+            return;
+        }
+        reversals.suspend();
+        if (onOpen != null && failure.code().equals("session_taken")) {
             // If the session store is still this connection's, an earlier one was ranked by a clock that is ahead.
             leadMicros = 2 * leadMicros + LEAD_MICROS;
             connectAgain();

@@ -349,7 +349,9 @@ final class TradingStream implements WebSocket.Stream, ReportListener, StreamCal
     private boolean offer(Operation operation, Fields fields) {
         HttpError badTerms = Requests.read(operation, fields, markets(), request);
         boolean taken = client.offer(request, ++lastTag);
-        if (taken && (badTerms != null || UnlistedPair.isCode(request.pair))) {
+        if (!taken) {
+            proxy.whenOfferMaySucceed(this::awaitEndOfTurn);
+        } else if (badTerms != null || UnlistedPair.isCode(request.pair)) {
             notes.put(lastTag, new RequestNote(fields.pairName(), badTerms));
         }
         return taken;

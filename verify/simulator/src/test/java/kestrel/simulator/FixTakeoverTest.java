@@ -14,6 +14,8 @@ import kestrel.protocol.Side;
 import kestrel.protocol.TimeInForce;
 import kestrel.simworld.Host;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Only a Logon that succeeds, and is the latest, takes a session from its connection. */
 class FixTakeoverTest extends FixScene {
@@ -63,6 +65,22 @@ class FixTakeoverTest extends FixScene {
 
         early.expect("35=5|58=stale*");
         later.send(buy("a", 1, 1, 10)).expectOnly("150=0");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void norDoesOneOfWhichOnlyItOrTheLaterOneResets(boolean earlyResets) {
+        ScriptedFirm early = firm("MOVER");
+        early.logOn(0, "|141=Y").send(buy("first", 1, 1, 10)).sync();
+        ScriptedFirm later = early.standby();
+        later.nextOut = early.nextOut;
+        early.dial(0, earlyResets ? "|141=Y" : "");
+        gateway(0).host.pause(Duration.ofMillis(300));
+        run(50);
+        later.logOn(1, earlyResets ? "" : "|141=Y");
+
+        early.expect("35=5|58=stale*");
+        assertThat(later.send(buy("a", 1, 1, 10)).sync()).anyMatch(report -> ScriptedFirm.has(report, "150=0|11=a"));
     }
 
     @Test

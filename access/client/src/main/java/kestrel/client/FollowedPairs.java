@@ -70,7 +70,8 @@ final class FollowedPairs {
             if (pair < highest && !started.contains(pair)) {
                 long seq = live.remove(pair);
                 long micros = last.timeMicros();
-                ends.add(new Depth(pair, seq, micros, List.of(), List.of(), last.history(), PairState.RELISTED, Auction.NONE));
+                ends.add(new Depth(
+                        pair, seq, micros, List.of(), List.of(), last.history(), PairState.RELISTED, Auction.NONE));
                 if (withOrders) {
                     ends.add(new OrderNews(pair, seq, micros, List.of(), true));
                 }

@@ -58,8 +58,8 @@ final class PartitionOutages {
         for (int i = 0; i < partitions.size(); i++) {
             Partition partition = partitions.get(i);
             Attachment attachment = attachments.get(i);
-            boolean awaited =
-                    !attachment.isRankedAndHeld() && (!attachment.isStarted() || attachment.window.hasUnanswered() || timers.isArmingIn(i));
+            boolean awaited = !attachment.isRankedAndHeld()
+                    && (!attachment.isStarted() || attachment.window.hasUnanswered() || timers.isArmingIn(i));
             if (partition.heard || !awaited) {
                 // The wait starts at the first step in which there is something to wait for.
                 partition.heard = !awaited;

@@ -84,7 +84,8 @@ final class IncomingNumbers {
     }
 
     boolean isAnswered(long seq) {
-        return (!answered.isEmpty() && answered.contains(seq)) || (seq <= foldedSeq && seq > decidedSeq && !stillOpen.contains(seq));
+        return (!answered.isEmpty() && answered.contains(seq))
+                || (seq <= foldedSeq && seq > decidedSeq && !stillOpen.contains(seq));
     }
 
     int answeredAhead() {

@@ -87,7 +87,10 @@ final class OwedReversals {
     private void log(Report reversal) {
         Encoder out = Key.of(reversal).write(sessionStore.begin(SessionStoreRecord.REVERSAL_OWED));
         out.varint(reversal.account).varint(reversal.clientOrderId).varint(reversal.pairSeq);
-        out.varint(reversal.price).varint(reversal.quantity).varint(reversal.fee).varint(reversal.rebate);
+        out.varint(reversal.price)
+                .varint(reversal.quantity)
+                .varint(reversal.fee)
+                .varint(reversal.rebate);
         out.varint(reversal.timeMicros).varint(reversal.tradeTimeMicros);
         out.flag(reversal.maker).flag(reversal.inUncross).flag(reversal.level);
         requireNonNull(reversal.orderAtTrade).write(out);

@@ -31,7 +31,9 @@ final class Undecided {
     }
 
     LongStream seqs() {
-        return Arrays.stream(entries, first, end).filter(entry -> (entry & DECIDED) == 0).map(entry -> entry >> 1);
+        return Arrays.stream(entries, first, end)
+                .filter(entry -> (entry & DECIDED) == 0)
+                .map(entry -> entry >> 1);
     }
 
     boolean contains(long seq) {

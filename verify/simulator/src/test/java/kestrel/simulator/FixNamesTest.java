@@ -42,7 +42,9 @@ class FixNamesTest extends FixScene {
     void aDropCopyKeepsTheNameThatAReplaceGaveAnOrderWithNoLabel(boolean isTracked) {
         ScriptedFirm copy = dropCopy().logOn(0, "|9002=1");
         Request order = new Request().limit(1, 7, 0, Side.BUY, TimeInForce.GTC, 9, 10);
-        fromDesk(isTracked ? order.withOnce() : order, new Request().replace(1, 8, 0, 7, 10, 10).withLabel("second"));
+        fromDesk(
+                isTracked ? order.withOnce() : order,
+                new Request().replace(1, 8, 0, 7, 10, 10).withLabel("second"));
         copy.expectOnly("150=0|11=7", "150=5|11=second|41=7");
 
         copy.logOn(1, "|9002=1");

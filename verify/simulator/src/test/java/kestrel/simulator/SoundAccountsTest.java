@@ -109,7 +109,8 @@ class SoundAccountsTest extends FixScene {
         await(client::isReady);
         stopPartition();
 
-        List<Request> backlog = new ArrayList<>(List.of(plain(3, 1, Side.BUY, 10, 1), new Request().cancel(2, 8, 0, 7)));
+        List<Request> backlog =
+                new ArrayList<>(List.of(plain(3, 1, Side.BUY, 10, 1), new Request().cancel(2, 8, 0, 7)));
         door.post(() -> {
             var _ = client.cancelOnDisconnect(3, 1, Duration.ofSeconds(5));
             serve(door, proxy, backlog);

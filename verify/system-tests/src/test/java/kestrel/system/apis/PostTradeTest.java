@@ -40,10 +40,10 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 import org.junit.jupiter.api.TestInstance;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
 
 /** What clients learn after a trade, and of what no order caused. The venue keeps next to nothing of its logs. */
@@ -286,7 +286,8 @@ class PostTradeTest {
         };
         synchronized (lock) {
             assertThatThrownBy(() -> venue.operator().transfer(batch, progress))
-                    .isInstanceOfSatisfying(ClientException.class, e -> assertThat(e.inDoubt()).isTrue());
+                    .isInstanceOfSatisfying(
+                            ClientException.class, e -> assertThat(e.inDoubt()).isTrue());
         }
 
         assertThat(venue.operator().transfer(batch, _ -> {}).repeated()).isEqualTo(1);

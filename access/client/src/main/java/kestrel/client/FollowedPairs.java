@@ -6,6 +6,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import kestrel.protocol.PairState;
 import kestrel.protocol.market.Auction;
@@ -68,7 +69,7 @@ final class FollowedPairs {
         List<Item> ends = new ArrayList<>();
         for (int pair : List.copyOf(live.keySet())) {
             if (pair < highest && !started.contains(pair)) {
-                long seq = live.remove(pair);
+                long seq = Objects.requireNonNull(live.remove(pair));
                 long micros = last.timeMicros();
                 ends.add(new Depth(
                         pair, seq, micros, List.of(), List.of(), last.history(), PairState.RELISTED, Auction.NONE));

@@ -151,11 +151,28 @@ class PayoutFilesTest {
     }
 
     @Test
+    void aMoveIsFollowedAlthoughItsRecordWasLostAndWasItsPlacesLast() throws IOException {
+        PayoutCursor start = begin("a");
+        run(start, new Moved("b"));
+        lose(2, 2);
+
+        assertThat(contents(run(start, new Claim(7, 2)))).containsExactly(new Moved("b"));
+    }
+
+    @Test
+    void noMoveLeavesADamagedRecordBehind() throws IOException {
+        List<PayoutRecord> log = write(5);
+        Files.write(fileOf(3), new byte[0]);
+
+        assertThat(run(after(log, 5), new Moved("b")).trouble()).contains("3.record", "damaged");
+    }
+
+    @Test
     void whatCameBeforeAMoveIsNoHole() {
         PayoutCursor start = begin("a");
         PayoutCursor moved = end(start, run(start, new Moved("b")));
 
-        assertThat(keep(moved, List.of(), 0)).isEqualTo(new Upkeep.Findings(List.of(), 0, List.of()));
+        assertThat(keep(moved, List.of(), 0)).isEqualTo(new Upkeep.Findings(List.of(), 0, 0, List.of()));
     }
 
     @Test

@@ -42,7 +42,9 @@ public enum LaneRecord {
      * shard's log it is the answer to that setting, and is given as a {@link #PROMPT}. In a slice it is a trip from another partition
      * than the account's, and gets no answer.
      */
-    NUMBERED_LIMIT;
+    NUMBERED_LIMIT,
+    /** In a shard's log: a pair has triggered stops that rest, and the time at which it wants a {@link Prompt}. It is given as a {@link #PROMPT}. */
+    STOPS_REST;
 
     static final int ESCAPE = 7 << 5;
 

@@ -59,7 +59,10 @@ public enum OrderField implements Field {
     TRAIL_BPS(Part.TERMS, Rulebook.V0_7),
 
     /** On an iceberg. Its replace may repeat it. */
-    DISPLAY_LOTS(Part.TERMS, Rulebook.V0_7);
+    DISPLAY_LOTS(Part.TERMS, Rulebook.V0_7),
+
+    /** On a stop or an {@code oco}: a hash of its key's id. Its shard charges its work to that key's share. */
+    KEY(Part.DECISION, Rulebook.V0_8);
 
     /** Who sets a field, and how far it goes. */
     public enum Part {

@@ -43,6 +43,11 @@ public final class ResultReader {
     /** Of that limit's setting, or zero. See {@link LaneRecord#NUMBERED_LIMIT}. */
     public long limitNumber;
 
+    /** Zero unless a {@code PROMPT} stands for {@link LaneRecord#STOPS_REST}. */
+    public long restUntilMicros;
+
+    public int restingPair;
+
     /** Set if a {@code PROMPT} stands for this. */
     public @Nullable CascadeMark cascade;
 
@@ -192,7 +197,9 @@ public final class ResultReader {
         continued = false;
         unrequested = true;
         switch (kind) {
-            case PROMPT, VALUE_LIMIT, NUMBERED_LIMIT, CASCADE -> {
+            case PROMPT, VALUE_LIMIT, NUMBERED_LIMIT, CASCADE, STOPS_REST -> {
+                restingPair = kind == LaneRecord.STOPS_REST ? in.count() : 0;
+                restUntilMicros = kind == LaneRecord.STOPS_REST ? in.varint() : 0;
                 limitNumber = kind == LaneRecord.NUMBERED_LIMIT ? in.varint() : 0;
                 valueLimit = kind == LaneRecord.VALUE_LIMIT || limitNumber != 0 ? ValueLimit.read(in) : null;
                 cascade = kind == LaneRecord.CASCADE ? CascadeMark.read(in) : null;

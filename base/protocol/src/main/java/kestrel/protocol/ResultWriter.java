@@ -153,6 +153,10 @@ public final class ResultWriter {
         mark.write(LaneRecord.CASCADE.start(out));
     }
 
+    public void stopsRest(int pair, long untilMicros) {
+        LaneRecord.STOPS_REST.start(out).varint(pair).varint(untilMicros);
+    }
+
     public void answerPrompt() {
         LaneRecord.PROMPT.start(out);
     }

@@ -218,6 +218,16 @@ public final class Rules {
         return reach(Rulebook.V0_8);
     }
 
+    /** A stop names its key, and one whose key has used its share of the shard's time enters after a rest. */
+    public boolean shareCascades() {
+        return reach(Rulebook.V0_8);
+    }
+
+    /** A breaker's window goes on through a relisting. */
+    public boolean handOverBreakers() {
+        return reach(Rulebook.V0_8);
+    }
+
     /** A replace that may have been meant for an {@code oco} before its trigger does not move it afterwards. */
     public boolean keepTriggeredOcosInPlace() {
         return reach(Rulebook.V0_8);

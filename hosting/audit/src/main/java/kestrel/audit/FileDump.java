@@ -170,7 +170,10 @@ public final class FileDump {
                                     + (trade.rebate == 0 ? "" : " rebate=" + trade.rebate)
                                     + (trade.inUncross ? describeCross(result) : "");
                         case PHASE -> result.phase().toString();
-                        case PROMPT -> result.cascade == null ? "prompt answered" : result.cascade.toString();
+                        case PROMPT ->
+                            result.restUntilMicros != 0
+                                    ? "stops of pair " + result.restingPair + " rest until " + result.restUntilMicros
+                                    : result.cascade == null ? "prompt answered" : result.cascade.toString();
                         case LADDER -> "  " + result.ladder;
                         case RESTING ->
                             "  %s quantity=%d released=%d"

@@ -1,6 +1,8 @@
 package kestrel.funds;
 
 import static kestrel.funds.FakeVenue.BTC_USD;
+import static kestrel.funds.FakeVenue.ETH_USD;
+import static kestrel.funds.FakeVenue.USD;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
@@ -10,10 +12,12 @@ import kestrel.funds.shares.BookRoom;
 import kestrel.protocol.Key;
 import kestrel.protocol.Request;
 import kestrel.protocol.RequestOptions;
+import kestrel.protocol.funds.Call.Transfers.Row;
 import kestrel.state.BookHolder;
 import kestrel.state.BookPlaces;
 import kestrel.state.BookUse;
 import kestrel.state.Heaps;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -56,6 +60,26 @@ class BookShareTest extends Story {
         long first = other.send(buy(100, BTC_USD, 1, 1).with(options));
         venue.run();
         assertThat(other.answer(first)).isEqualTo("locked 1");
+    }
+
+    @Test
+    void aKeyThatHasItsShareOfOneShardCannotShrinkItByFillingAnother() {
+        Map<Integer, BookUse> places = Map.of(0, emptied(0, 0), 1, emptied(0, 400));
+        group.heaps =
+                new Heaps(Long.MAX_VALUE, HEAP_BYTES, Long.MAX_VALUE, 1, List.of(new BookHolder(HEAP_BYTES, places)));
+        transfer("more", new Row(ANN, USD, 10_000));
+        for (int pair : new int[] {BTC_USD, ETH_USD}) {
+            answers(LongStream.rangeClosed(1, 2000)
+                    .mapToObj(id -> buy(2000L * pair + id, pair, 1, 1))
+                    .toArray(Request[]::new));
+        }
+
+        FakeClient other = FakeClient.attached(venue, 0, new Key("other", "", Key.Access.TRADE, ANN, ANN), 1);
+        List<Long> sent = LongStream.rangeClosed(9001, 9020)
+                .mapToObj(id -> other.send(buy(id, BTC_USD, 1, 1)))
+                .toList();
+        venue.run();
+        assertThat(sent).map(other::answer).containsOnly("locked 1");
     }
 
     private static BookUse emptied(long orders, long notes) {

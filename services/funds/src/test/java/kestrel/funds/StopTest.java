@@ -7,8 +7,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.List;
+import kestrel.protocol.Key;
 import kestrel.protocol.Request;
 import kestrel.protocol.Side;
+import kestrel.protocol.TimeInForce;
 import kestrel.protocol.funds.AccountCall;
 import kestrel.protocol.funds.AccountReply;
 import kestrel.protocol.funds.Balance;
@@ -64,6 +66,43 @@ class StopTest extends Story {
         venue.run();
 
         assertThat(read).isNotEmpty().allMatch(balance -> balance.locked() == 0);
+    }
+
+    @Test
+    void aKeysStopsRestOnceTheyHaveUsedItsShareAndAnothersDoNot() {
+        int bids = 2000;
+        transfer("yet more", new Row(ANN, USD, 10 * bids), new Row(BOB, BTC, 10_000_000), new Row(3, BTC, bids));
+        for (int id = 1; id <= bids; id++) {
+            client.send(buy(id, BTC_USD, 2, 1));
+        }
+        answers(buy(bids + 1, BTC_USD, 1, bids), buy(bids + 2, BTC_USD, 3, 1));
+        for (int id = 1; id <= STOPS; id++) {
+            client.send(fokStop(BOB, id, bids + 1));
+        }
+        venue.run();
+        FakeClient other = FakeClient.attached(venue, 0, new Key("other", "", Key.Access.TRADE, 3, 3), 1);
+        other.send(fokStop(3, 1, 300));
+        venue.run();
+
+        answers(sell(STOPS + 1, BTC_USD, 3, 1));
+
+        assertThat(openOrdersOf(ANN)).as("bids that the other key's stop has left").isEqualTo(bids + 1 - 300);
+        assertThat(openOrdersOf(BOB)).isEqualTo(STOPS - 800);
+        failOver();
+        passMillis(1000);
+        assertThat(openOrdersOf(BOB)).isZero();
+    }
+
+    private static Request fokStop(long account, long id, long lots) {
+        return new Request()
+                .limit(account, id, BTC_USD, Side.SELL, TimeInForce.FOK, 2, lots)
+                .withStop(3);
+    }
+
+    private long openOrdersOf(long account) {
+        List<OpenOrder> open = new ArrayList<>();
+        group.machine().forEachOpenOrder(open::add);
+        return open.stream().filter(order -> order.account() == account).count();
     }
 
     @Test

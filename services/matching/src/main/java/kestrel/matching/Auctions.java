@@ -141,7 +141,9 @@ final class Auctions {
         if (prompt.endsPause() && rules.endPausesInHalts() && !cascade.isUnderWay()) {
             phases.endPause(prompt.pair());
         }
-        if (!(cascade.isUnderWay() ? cascade.run() : follow(pairs.get(prompt.pair()), prompt.endsPause()))) {
+        if (!(cascade.isUnderWay()
+                ? cascade.run()
+                : follow(pairs.get(prompt.pair()), prompt.endsPause()) && cascade.enterRested(prompt.pair()))) {
             return false;
         }
         if (prompt.referenceTicks() != 0) {

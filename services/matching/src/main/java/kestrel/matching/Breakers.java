@@ -4,6 +4,7 @@ import static kestrel.state.RecordTable.NONE;
 
 import kestrel.protocol.Breaker;
 import kestrel.protocol.Pair;
+import kestrel.protocol.PairState;
 import kestrel.protocol.Side;
 import kestrel.state.LongArray;
 import kestrel.state.Memory;
@@ -74,14 +75,38 @@ final class Breakers {
 
     void onTrade(Pair pair, long price, long micros) {
         for (Side side : SIDES) {
-            int ladder = Levels.ladder(pair.id(), side);
-            while (last(ladder) != NONE && PriceLimits.isBeyond(side, trades.keyB(last(ladder)), price)) {
-                remove(ladder, last(ladder));
-            }
-            int last = last(ladder);
-            boolean merges = last != NONE && (trades.keyB(last) == price || mayStandIn(last, pair, micros));
-            trades.set(merges ? last : append(ladder, price), TIME, micros);
+            add(pair, side, price, micros);
         }
+    }
+
+    /** For a listing that has ended. The next one takes its window over. */
+    void onEnded(Pair pair) {
+        if (pair.state() != PairState.RELISTED || !rules.handOverBreakers()) {
+            clear(pair);
+        }
+    }
+
+    /** Each price is rounded to the new tick, as the last price is. */
+    void handOver(Pair earlier, Pair next) {
+        for (Side side : SIDES) {
+            int ladder = Levels.ladder(earlier.id(), side);
+            for (int trade; (trade = first(ladder)) != NONE; remove(ladder, trade)) {
+                long price = next.ticksOf(earlier, trades.keyB(trade));
+                if (price > 0 && next.protection().breaker().isOn()) {
+                    add(next, side, price, trades.get(trade, TIME));
+                }
+            }
+        }
+    }
+
+    private void add(Pair pair, Side side, long price, long micros) {
+        int ladder = Levels.ladder(pair.id(), side);
+        while (last(ladder) != NONE && PriceLimits.isBeyond(side, trades.keyB(last(ladder)), price)) {
+            remove(ladder, last(ladder));
+        }
+        int last = last(ladder);
+        boolean merges = last != NONE && (trades.keyB(last) == price || mayStandIn(last, pair, micros));
+        trades.set(merges ? last : append(ladder, price), TIME, micros);
     }
 
     /** The last of a queue is the stricter bound, so to keep it for the new trade's window allows nothing more. */

@@ -9,6 +9,7 @@ import kestrel.protocol.Encoder;
 import kestrel.protocol.OrderField;
 import kestrel.protocol.OrderState;
 import kestrel.protocol.Pair;
+import kestrel.protocol.PairState;
 import kestrel.protocol.Request;
 import kestrel.protocol.RequestCodec;
 import kestrel.protocol.ResultWriter;
@@ -18,7 +19,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Enters the stops that an order or an uncross has triggered, and those that their own trades trigger. One that outlasts its entry
- * keeps the shard's later input waiting, and {@link #run} is then the first thing in the next.
+ * keeps the shard's later input waiting, and {@link #run} is then the first thing in the next. The stops of a key that has used up its
+ * {@link CascadeShares} rest meanwhile, and enter at a later prompt.
  *
  * <p>An order's prices only ever move one way. So its first and its last queue the same stops, in the same order, as all of them would,
  * and a trade need not look at any stop.
@@ -35,12 +37,13 @@ final class Cascade {
     private final Expiries expiries;
     private final PriceLimits limits;
     private final Phases phases;
+    private final CascadeShares shares;
     private final WorkBudget budget;
     private final ResultWriter results;
     private final Request entering = new Request();
 
     private int pair = IDLE;
-    /** Null after an uncross, which has a prompt or a request waiting behind it. */
+    /** Null after an uncross or a rest, which has a prompt or a request waiting behind it. */
     private @Nullable CascadeMark cause;
 
     Cascade(
@@ -53,6 +56,7 @@ final class Cascade {
             Expiries expiries,
             PriceLimits limits,
             Phases phases,
+            CascadeShares shares,
             WorkBudget budget,
             ResultWriter results) {
         this.pairs = pairs;
@@ -64,6 +68,7 @@ final class Cascade {
         this.expiries = expiries;
         this.limits = limits;
         this.phases = phases;
+        this.shares = shares;
         this.budget = budget;
         this.results = results;
     }
@@ -95,15 +100,20 @@ final class Cascade {
         return run();
     }
 
+    /** For a prompt. Returns as {@link #run} does. */
+    boolean enterRested(int prompted) {
+        return waiting.firstResting(prompted) == NONE || followUncross(prompted, 0);
+    }
+
     /** Returns false if the entry is full before the queue is empty, or the breaker has tripped. */
     boolean run() {
         if (matcher.isCutShort()) {
-            matcher.resume(entering);
+            charge(() -> matcher.resume(entering));
         }
         while (!matcher.isCutShort()) {
             if (queueNext(pair)) {
                 budget.spend(WorkBudget.MAKER);
-            } else if (phases.collects(pair) || waiting.firstQueued(pair) == NONE) {
+            } else if (phases.collects(pair) || nextInTurn() == NONE) {
                 finish();
                 return true;
             } else if (!budget.isSpent()) {
@@ -114,6 +124,7 @@ final class Cascade {
                 break;
             }
         }
+        shares.onCutShort();
         return false;
     }
 
@@ -163,12 +174,16 @@ final class Cascade {
     /** Each piece has a later time, so orders may have expired since the last. That can empty the queue, or fill the entry. */
     private void enterFirst() {
         boolean expiredLeft = expiries.endDue();
-        int stop = waiting.firstQueued(pair);
+        int stop = nextInTurn();
         if (stop == NONE || (expiredLeft && expiries.endInsteadOfEntering(stop))) {
             return;
         }
         waiting.read(stop, entering).trigger();
-        if (entering.isOco()) {
+        if (shares.isUsedUp(entering.get(OrderField.KEY))) {
+            waiting.rest(stop);
+            budget.spend(WorkBudget.MAKER);
+            return;
+        } else if (entering.isOco()) {
             giveTermsOfSecondWay(oco.read(books.find(entering.account, entering.clientOrderId)));
         }
         if (!expiredLeft || expiries.clearWayFor(entering)) {
@@ -176,9 +191,23 @@ final class Cascade {
             if (entering.isOco()) {
                 books.remove(oco.slot);
             }
-            matcher.process(entering, NONE);
+            charge(() -> matcher.process(entering, NONE));
             budget.spend(WorkBudget.STOP);
         }
+    }
+
+    /** One that has rested is older than any in the queue. It waits through a halt, which would end it as stale. */
+    private int nextInTurn() {
+        int resting = waiting.firstResting(pair);
+        return resting != NONE && pairs.get(pair).state() == PairState.OPEN && !shares.isUsedUp(waiting.key(resting))
+                ? resting
+                : waiting.firstQueued(pair);
+    }
+
+    private void charge(Runnable work) {
+        long before = budget.spent();
+        work.run();
+        shares.charge(entering.get(OrderField.KEY), budget.spent() - before);
     }
 
     /** Its total stays what it was, so that all its fills count toward one order. */
@@ -200,6 +229,10 @@ final class Cascade {
     private void finish() {
         if (cause != null) {
             results.cascade(cause.endingAt(pairs.lastPairSeq(pair)));
+        }
+        // An auction ends with a cascade, which asks again.
+        if (waiting.firstResting(pair) != NONE && !phases.collects(pair)) {
+            results.stopsRest(pair, shares.restedAtMicros(waiting.key(waiting.firstResting(pair))));
         }
         pair = IDLE;
         cause = null;

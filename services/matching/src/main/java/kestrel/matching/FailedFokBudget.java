@@ -6,6 +6,7 @@ import kestrel.state.Memory;
 /**
  * Bounds the part of a shard's time that goes to {@code fok} stops which fail. Each leaves the book as it was, so the next can cost as
  * much again. Funds paces other {@code fok} orders as they come, but cannot know when a stop will enter. The numbers are part of the rules.
+ * It holds only for stops from before the rules of 0.8. Later ones have their key's {@link CascadeShares}.
  */
 final class FailedFokBudget {
     /** A stop may always look at so many orders, which costs about as much as entering it. */

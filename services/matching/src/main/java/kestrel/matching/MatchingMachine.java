@@ -52,6 +52,7 @@ public final class MatchingMachine implements DerivedMachine {
     private final MakerProtection protection;
     private final Expiries expiries;
     private final WaitingStops waiting;
+    private final CascadeShares shares;
     private final Cascade cascade;
     private final PriceLimits limits;
     private final Breakers breakers;
@@ -111,8 +112,8 @@ public final class MatchingMachine implements DerivedMachine {
         matcher = new Matcher(
                 pairs, books, extras, taker, quoting, protection, stops, publicIds, phases, rules, results, resting);
         expiries = new Expiries(pairs, books, extras, resting, matcher, rules, budget);
-        cascade =
-                new Cascade(pairs, waiting, books, resting, stops, matcher, expiries, limits, phases, budget, results);
+        shares = new CascadeShares(memory.addedIn(Rulebook.V0_8), rules);
+        cascade = new Cascade(pairs, waiting, books, resting, stops, matcher, expiries, limits, phases, shares, budget, results);
         PriceSearch search = new PriceSearch(added, books.levels());
         Uncross uncross =
                 new Uncross(pairs, books, resting, protection, publicIds, budget, results, taker.forSettlement);
@@ -142,6 +143,7 @@ public final class MatchingMachine implements DerivedMachine {
         breakers.setTime(Stamp.micros(stamp));
         auctions.setTime(Stamp.micros(stamp));
         expiries.startEntry(Stamp.micros(stamp));
+        shares.startEntry(Stamp.micros(stamp));
         if (held.holds(stamp)) {
             held.add(stamp, in, this::take);
         } else {

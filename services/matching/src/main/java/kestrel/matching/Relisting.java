@@ -61,7 +61,7 @@ final class Relisting {
             budget.spend(WorkBudget.MAKER);
             matcher.process(removal, NONE);
         }
-        breakers.clear(pair);
+        breakers.onEnded(pair);
         phases.reopen(pair.id());
         if (!goesOn) {
             limits.forget(pair.id());
@@ -78,6 +78,7 @@ final class Relisting {
                     .toList()
                     .getLast();
             limits.handOver(earlier, pair);
+            breakers.handOver(earlier, pair);
             phases.report(pair.id(), Kind.RELISTED, limits.reference(pair.id()), 0);
         }
     }

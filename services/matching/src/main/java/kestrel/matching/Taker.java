@@ -569,7 +569,8 @@ final class Taker {
     }
 
     private void fillOrKill(Pair pair, Request request) {
-        int mostVisits = request.isTriggered() ? failedFoks.allowed(nowMicros) : Integer.MAX_VALUE;
+        boolean sharesAllowance = request.isTriggered() && request.get(OrderField.KEY) == 0;
+        int mostVisits = sharesAllowance ? failedFoks.allowed(nowMicros) : Integer.MAX_VALUE;
         Outcome outcome = foresee(pair, request, mostVisits);
         if (outcome == Outcome.FILLED) {
             match(pair, request);
@@ -578,7 +579,7 @@ final class Taker {
         if (budget.isChargeable(trades + ownOrders)) {
             results.visitedInVain(trades + ownOrders);
         }
-        if (request.isTriggered()) {
+        if (sharesAllowance) {
             failedFoks.count(trades + ownOrders, nowMicros);
         }
         if (outcome == Outcome.WORK_LIMIT) {

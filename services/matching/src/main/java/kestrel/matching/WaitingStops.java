@@ -3,6 +3,7 @@ package kestrel.matching;
 import static kestrel.state.RecordTable.NONE;
 
 import kestrel.protocol.Conditions;
+import kestrel.protocol.OrderField;
 import kestrel.protocol.Request;
 import kestrel.protocol.Side;
 import kestrel.state.Deadlines;
@@ -16,7 +17,7 @@ import kestrel.state.RecordTable;
  */
 final class WaitingStops {
     private static final int PAIR = 0;
-    /** A side's ordinal, {@link #QUEUE}, or {@link #TRAILING} plus a side's ordinal. */
+    /** A side's ordinal, {@link #QUEUE}, {@link #RESTING}, or {@link #TRAILING} plus a side's ordinal. */
     private static final int HEAP = 1;
 
     /** If set, the order is on its book, and only its conditions and options count here. {@link Extras} has its expiry time. */
@@ -24,6 +25,9 @@ final class WaitingStops {
 
     private static final int QUEUE = 2;
     private static final int TRAILING = 3;
+
+    /** A second queue, of the triggered stops whose keys had used up their {@link CascadeShares} when their turn came. */
+    private static final int RESTING = 5;
 
     private final RecordTable stops;
     private final StoredRequests terms;
@@ -157,11 +161,26 @@ final class WaitingStops {
         return first(pair, QUEUE);
     }
 
+    int firstResting(int pair) {
+        return first(pair, RESTING);
+    }
+
+    void rest(int queued) {
+        leave(queued);
+        join(queued, RESTING, 0);
+    }
+
+    /** See {@link OrderField#KEY}. */
+    long key(int stop) {
+        return read(stop, scratch).get(OrderField.KEY);
+    }
+
     /** Any of the pair's, if it has one. */
     int anyOf(int pair) {
         int stop = next(pair, Side.BUY);
         stop = stop != NONE ? stop : next(pair, Side.SELL);
-        return stop != NONE ? stop : firstQueued(pair);
+        stop = stop != NONE ? stop : firstQueued(pair);
+        return stop != NONE ? stop : firstResting(pair);
     }
 
     /** The side's stop that a trade would queue first, if it has any. */
@@ -199,7 +218,7 @@ final class WaitingStops {
 
     private void leave(int stop) {
         int heap = (int) stops.get(stop, HEAP);
-        if (heap < TRAILING) {
+        if (heap < TRAILING || heap == RESTING) {
             heaps.remove(stop, owner(pair(stop)), heap);
         } else {
             trailing.remove(stop, Levels.ladder(pair(stop), heap == TRAILING ? Side.BUY : Side.SELL));

@@ -251,6 +251,7 @@ final class ReferenceShard {
         }
         phases.remove(pair.id());
         if (why == Removal.PAIR_DELISTED) {
+            window.removeIf(print -> print.pair == pair.id());
             report(pair.id(), Kind.DELISTED, 0, 0, 0);
         }
     }
@@ -261,14 +262,22 @@ final class ReferenceShard {
                 .max(Comparator.comparingInt(Pair::id))
                 .orElseThrow();
         for (Map<Integer, Long> prices : List.of(lastPrices, references)) {
-            long value = prices.getOrDefault(old.id(), 0L) * old.tickLotUnits() * pair.lotUnits();
-            long tick = pair.tickLotUnits() * old.lotUnits();
-            long nearest = Math.ceilDiv(2 * value - tick, 2 * tick);
+            long nearest = nearestTicks(prices.getOrDefault(old.id(), 0L), old, pair);
             if (nearest > 0) {
                 prices.put(pair.id(), nearest);
             }
         }
+        window.replaceAll(print -> print.pair != old.id()
+                ? print
+                : new Print(pair.id(), print.micros, nearestTicks(print.price, old, pair)));
+        window.removeIf(print -> print.price == 0);
         report(pair.id(), Kind.RELISTED, references.getOrDefault(pair.id(), 0L), 0, 0);
+    }
+
+    private static long nearestTicks(long price, Pair old, Pair next) {
+        long value = price * old.tickLotUnits() * next.lotUnits();
+        long tick = next.tickLotUnits() * old.lotUnits();
+        return Math.ceilDiv(2 * value - tick, 2 * tick);
     }
 
     /** Null while the listing lasts. */

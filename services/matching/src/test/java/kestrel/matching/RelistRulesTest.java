@@ -4,6 +4,7 @@ import static kestrel.protocol.Side.BUY;
 import static kestrel.protocol.Side.SELL;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import kestrel.protocol.Breaker;
 import kestrel.protocol.Ladder;
 import kestrel.protocol.Pair;
 import kestrel.protocol.PairState;
@@ -38,6 +39,21 @@ class RelistRulesTest {
         relist();
         assertThat(desk.send(bid(8, 23), 115)).containsExactly("#8 price_collar frees 115");
         assertThat(desk.send(bid(9, 22), 110)).containsExactly("#9 rests 1");
+    }
+
+    @Test
+    void theBreakerRemembersTheTradesOnTheOldGrid() {
+        Pair guarded = OLD.withProtection(Protection.NONE.with(new Breaker(1000, 60_000, 30)));
+        desk.at(1000).list(guarded);
+        for (long price : new long[] {100, 110}) {
+            desk.limit(1, SELL, 1, price);
+            desk.limit(2, BUY, 1, price);
+        }
+        desk.list(guarded.withState(PairState.RELISTED));
+        desk.list(guarded.withGrid(1, 5).succeeding(guarded, NEXT.id()));
+        desk.send(new Request().limit(1, 8, NEXT.id(), SELL, TimeInForce.GTC, 23, 1), 1);
+
+        assertThat(desk.send(bid(9, 23), 115)).startsWith("#9 rests 1").last().asString().startsWith("breaker");
     }
 
     private static Request bid(long id, long ticks) {

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import kestrel.protocol.Breaker;
+import kestrel.protocol.OrderField;
 import kestrel.protocol.Pair;
 import kestrel.protocol.PairState;
 import kestrel.protocol.Protection;
@@ -13,6 +14,7 @@ import kestrel.protocol.Removal;
 import kestrel.protocol.Request;
 import kestrel.protocol.RequestOptions;
 import kestrel.protocol.Side;
+import kestrel.protocol.SliceWriter;
 import kestrel.protocol.TimeInForce;
 import org.junit.jupiter.api.Test;
 
@@ -43,6 +45,29 @@ class StopRulesTest {
                 .contains(" not_fillable");
         desk.at(1000 + asks / FailedFokBudget.PER_MICRO);
         assertThat(enterFok(1000)).endsWith(" filled");
+    }
+
+    @Test
+    void stopsAgainstIcebergsLetLaterRequestsPassAndWaitThroughAHalt() {
+        for (int i = 0; i < 250; i++) {
+            desk.send(new Request().limit(1, 1000 + i, Desk.PAIR, SELL, TimeInForce.GTC, 100, 1000).withDisplay(1), 1000);
+        }
+        for (long lots : new long[] {100_000, 100_000, 2}) {
+            Request stop = new Request().limit(9, ++lastId, Desk.PAIR, BUY, TimeInForce.IOC, 100, lots);
+            stop.withStop(100).with(OrderField.KEY, 7).locked = 100 * lots;
+            desk.take(slice -> slice.request(stop));
+        }
+        desk.limit(2, BUY, 1, 100);
+        List<String> last = List.of();
+        // A second passes between the pieces, which earns the key nothing.
+        for (long micros = 1_000_000; !last.contains("#102 filled"); micros += 1_000_000) {
+            last = desk.at(micros).take(SliceWriter::resume);
+        }
+
+        assertThat(entered(last)).isEmpty();
+        assertThat(desk.limit(2, BUY, 1, 100)).endsWith("#2 filled");
+        assertThat(desk.at(100_000_000).change(PAIR.withState(PairState.HALTED))).isEmpty();
+        assertThat(desk.change(PAIR)).endsWith("#103 filled");
     }
 
     @Test

@@ -1,6 +1,7 @@
 package kestrel.checker;
 
 import java.util.TreeMap;
+import java.util.function.LongUnaryOperator;
 
 /** The prices that a pair's breaker measures from, and its reference price. */
 final class RecentTrades {
@@ -28,6 +29,15 @@ final class RecentTrades {
         if (breaker.bps() != 0) {
             tradedAt.put(price, venueMicros);
         }
+    }
+
+    /** For a relisting, which moves every price to the new tick. */
+    void regrid(LongUnaryOperator toNewTicks) {
+        reference = toNewTicks.applyAsLong(reference);
+        TreeMap<Long, Long> earlier = new TreeMap<>(tradedAt);
+        tradedAt.clear();
+        earlier.forEach((price, micros) -> tradedAt.merge(toNewTicks.applyAsLong(price), micros, Math::max));
+        tradedAt.remove(0L);
     }
 
     void startAfresh() {

@@ -87,8 +87,8 @@ final class Rules {
         }
         hasEnded = true;
         workspace.release(endAskedTick);
-        recent.startAfresh();
         if (!keepsPrices) {
+            recent.startAfresh();
             trading.lastPrice = 0;
             recent.refer(0);
         }
@@ -96,7 +96,7 @@ final class Rules {
 
     void takePricesOver(Rules earlier, Request change, PhaseStep step) {
         trading.lastPrice = pair.ticksOf(earlier.pair, earlier.trading.lastPrice);
-        recent.refer(pair.ticksOf(earlier.pair, recent.reference()));
+        recent.regrid(price -> pair.ticksOf(earlier.pair, price));
         if (step.price() != recent.reference()) {
             expect.violation(Promise.TRADING_RULES, change, "where the reference is " + recent.reference());
         }

@@ -196,7 +196,9 @@ public enum Change {
     /** A shard, and the number of the setting that it has answered. */
     NUMBERED_LIMIT_ANSWERED(2),
     /** As {@link #VALUE_COUNTED_IN_ANY_ORDER}, for another partition's account. */
-    OTHERS_VALUE_COUNTED(5);
+    OTHERS_VALUE_COUNTED(5),
+    /** Pair, and when its resting stops want a prompt, or zero once one has been sent. */
+    REST_NOTED(2);
 
     /** Of the body, the snapshot and the layout of the tables, which slots depend on. */
     public static final int FORMAT_VERSION = 1;

@@ -112,6 +112,11 @@ public final class Recorder {
         slices.of(pair.shard()).endPause(pair.id());
     }
 
+    public void noteRest(int pair, long untilMicros) {
+        Change.REST_NOTED.start(body).varint(pair).varint(untilMicros);
+        state.phases.setRestEnd(pair, untilMicros);
+    }
+
     public void endExpired(int shard) {
         slices.of(shard).endExpired();
     }

@@ -160,6 +160,7 @@ public final class Replayer {
             case EVICTED -> state.sessions.evict(count());
             case FORGOTTEN -> state.sessions.forget(count(), number());
             case DENIED -> deny(count(), number(), reason(), count());
+            case REST_NOTED -> state.phases.setRestEnd(count(), number());
             case PROMPTED -> state.lanes.send(count());
             case PHASE_NOTED -> state.notePhase(count(), code(Phase.values()), number());
             case RESERVE_USED -> state.orders.useReserve(count());

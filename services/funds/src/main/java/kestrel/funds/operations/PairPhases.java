@@ -1,6 +1,7 @@
 package kestrel.funds.operations;
 
 import kestrel.protocol.Phase;
+import kestrel.protocol.Rulebook;
 import kestrel.state.LongArray;
 import kestrel.state.Memory;
 
@@ -18,7 +19,11 @@ public final class PairPhases {
 
     private final LongArray rows;
 
+    /** By pair, when triggered stops that rest want a prompt, or zero. */
+    private final LongArray restEnds;
+
     public PairPhases(Memory memory) {
+        restEnds = memory.addedIn(Rulebook.V0_8).newArray();
         rows = memory.newArray(VERSION + 1);
     }
 
@@ -26,6 +31,14 @@ public final class PairPhases {
         rows.set(pair, PHASE, phase.ordinal());
         rows.set(pair, PAUSE_END, pauseEndMicros);
         rows.set(pair, VERSION, venueVersion);
+    }
+
+    public void setRestEnd(int pair, long micros) {
+        restEnds.set(pair, micros);
+    }
+
+    public long restEndMicros(int pair) {
+        return restEnds.get(pair);
     }
 
     public Phase of(int pair) {

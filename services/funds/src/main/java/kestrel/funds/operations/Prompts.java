@@ -98,6 +98,15 @@ public final class Prompts {
         watched.set(pair);
     }
 
+    /** See {@link kestrel.protocol.LaneRecord#STOPS_REST}. */
+    public void onStopsRest(int pair, long untilMicros) {
+        // The shard may have had the rules from another partition first.
+        if (state.rules.shareCascades()) {
+            recorder.noteRest(pair, untilMicros);
+            watched.set(pair);
+        }
+    }
+
     public void work(long nowNanos) {
         Venue venue = state.venue();
         if (venue == null || nowNanos < nextLookNanos) {
@@ -121,7 +130,8 @@ public final class Prompts {
             } else if (duePhase(pair, nowMicros) != state.phases.of(id) && isAnswered(pair)) {
                 send(new Prompt(id, false, 0));
             }
-            watched.set(id, isInAuction(pair));
+            endRestIfDue(pair, nowMicros);
+            watched.set(id, isInAuction(pair) || (state.phases.restEndMicros(id) != 0 && !pair.state().hasEnded()));
         }
     }
 
@@ -130,6 +140,20 @@ public final class Prompts {
             IntStream.range(0, state.listing().shards())
                     .filter(context::isShardLive)
                     .forEach(recorder::endExpired);
+        }
+    }
+
+    /** The shard asks again if stops are left. */
+    private void endRestIfDue(Pair pair, long nowMicros) {
+        long endMicros = state.phases.restEndMicros(pair.id());
+        boolean isFirst = state.partition == 0;
+        if (endMicros != 0 && nowMicros >= endMicros + (isFirst ? 0 : OVERDUE_MICROS) && pair.state() == PairState.OPEN) {
+            recorder.noteRest(pair.id(), 0);
+            if (isFirst) {
+                send(new Prompt(pair.id(), false, 0));
+            } else {
+                recorder.endPause(pair);
+            }
         }
     }
 

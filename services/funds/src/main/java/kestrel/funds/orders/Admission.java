@@ -594,6 +594,9 @@ public final class Admission {
         }
         request.session = from.shortNumber;
         state.terms.addTo(request);
+        if (request.action == Action.NEW && (request.isStop() || request.isOco()) && state.rules.shareCascades()) {
+            request.with(OrderField.KEY, 1 + Integer.toUnsignedLong(Long.hashCode(from.throttle.keyTag)));
+        }
         recorder.accept(request, subject);
         forwarded.add(request);
     }

@@ -48,6 +48,8 @@ public final class Effect {
         CASCADE,
         /** A pair, the ordinal of its phase as the id, and the end of its pause as units. */
         PHASE,
+        /** A pair, and as units the time at which its resting stops want a prompt. */
+        STOPS_REST,
         /** The shard needs a later stamp to go on. */
         RESUME,
         /** An account, an asset and the units that were settled. */

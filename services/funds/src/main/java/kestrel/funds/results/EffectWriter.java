@@ -185,7 +185,10 @@ public final class EffectWriter implements FeedbackReducer {
 
     /** Returns by how many it changes the count of answered requests. */
     private int onPrompt() {
-        if (results.cascade != null) {
+        if (results.restUntilMicros != 0) {
+            write(Kind.STOPS_REST, results.restingPair, 0, 0, results.restUntilMicros);
+            return 0;
+        } else if (results.cascade != null) {
             long account = results.cascade.account();
             write(Kind.CASCADE, 0, results.cascade.isEnd() ? 0 : account, 0, 0);
             return results.cascade.isEnd() ? count(account) : uncount();

@@ -108,6 +108,7 @@ public final class Feedback {
                     RESULTS_END,
                     CASCADE,
                     PHASE,
+                    STOPS_REST,
                     RESUME,
                     LEDGER_END,
                     OPERATION -> 0;
@@ -143,6 +144,7 @@ public final class Feedback {
             }
             case CASCADE -> barriers.onCascade(effect.lane(), effect.account());
             case PHASE -> prompts.onPhase(effect.subject(), Phase.values()[(int) effect.id()], effect.units());
+            case STOPS_REST -> prompts.onStopsRest(effect.subject(), effect.units());
             case RESUME -> recorder.resume(effect.lane());
             case POSTING -> recorder.post(effect.lane(), balance(), effect.units());
             case LEDGER_END -> endLedger(effect.lane(), effect.id(), (int) effect.units());

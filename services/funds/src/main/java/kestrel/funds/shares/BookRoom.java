@@ -67,13 +67,20 @@ public final class BookRoom {
 
         /** The places that the shard has free, and those that it could still make for orders of this kind. */
         BookPlaces free(int shard, boolean noted, FundsState state) {
+            return free(indexOf(shard), noted, spareBytes(state), state);
+        }
+
+        /** What no shard has made places of. */
+        private long spareBytes(FundsState state) {
             long spareBytes = mostBytes;
             for (int i = 0; i < shards.length; i++) {
                 BookPlaces made = places[i].max(used(i, state));
                 spareBytes -= bytes(made.orders(), made.notes());
             }
-            spareBytes = Math.max(0, spareBytes);
-            int own = indexOf(shard);
+            return Math.max(0, spareBytes);
+        }
+
+        private BookPlaces free(int own, boolean noted, long spareBytes, FundsState state) {
             BookPlaces used = used(own, state);
             long orders = Math.max(0, places[own].orders() - used.orders());
             long notes = Math.max(0, places[own].notes() - used.notes());
@@ -104,7 +111,24 @@ public final class BookRoom {
             long notes = state.orderCounts.notesOn(shard);
             return state.shares.allowsBytes(keyTag, shards, openBytes(state), mostBytes)
                     && state.shares.allowsOrderOn(shard, keyTag, orders, orders + free.orders())
-                    && (!noted || state.shares.allowsNoteOn(shard, keyTag, notes, notes + free.notes()));
+                    && (!noted || state.shares.allowsNoteOn(shard, keyTag, notes, notes + free.notes()))
+                    && !crowdsOthers(keyTag, indexOf(shard), noted, state);
+        }
+
+        /** A shard that grows takes room from all the others, so a key may not make it grow while it has its whole share of another. */
+        private boolean crowdsOthers(long keyTag, int own, boolean noted, FundsState state) {
+            BookPlaces used = used(own, state);
+            if (used.orders() < places[own].orders() && (!noted || used.notes() < places[own].notes())) {
+                return false;
+            }
+            long spareBytes = spareBytes(state);
+            for (int other = 0; other < shards.length; other++) {
+                if (other != own
+                        && state.shares.hasWholeShareOn(shards[other], keyTag, free(other, false, spareBytes, state))) {
+                    return true;
+                }
+            }
+            return false;
         }
     }
 

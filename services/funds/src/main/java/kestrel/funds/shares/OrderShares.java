@@ -4,6 +4,7 @@ import static kestrel.state.RecordTable.NONE;
 
 import kestrel.funds.orders.Orders;
 import kestrel.protocol.Rulebook;
+import kestrel.state.BookPlaces;
 import kestrel.state.LongArray;
 import kestrel.state.Memory;
 import kestrel.state.RecordTable;
@@ -76,6 +77,13 @@ public final class OrderShares {
     boolean allowsNoteOn(int shard, long keyTag, long size, long limit) {
         return !ShareRule.isCounted(size, limit)
                 || rule.allowsCharged(heldOn(shard, keys.find(keyTag, 0), NOTES), size, limit);
+    }
+
+    /** @param free what the shard can still take */
+    boolean hasWholeShareOn(int shard, long keyTag, BookPlaces free) {
+        int key = keys.find(keyTag, 0);
+        return ShareRule.isWholeShare(heldOn(shard, key, ORDERS), free.orders())
+                || ShareRule.isWholeShare(heldOn(shard, key, NOTES), free.notes());
     }
 
     public void charge(int order, long keyTag, int shard, boolean noted) {

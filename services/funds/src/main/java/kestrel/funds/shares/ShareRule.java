@@ -18,6 +18,11 @@ public final class ShareRule {
         return size >= limit / 2;
     }
 
+    /** Whether a key that has been charged for so many has all that it may beside these free places. */
+    static boolean isWholeShare(long held, long free) {
+        return held > 0 && held >= HELD_PER_FREE * free;
+    }
+
     public void setKeyCount(int count) {
         keyCount = Math.max(LEAST_KEYS, 2 * count);
     }

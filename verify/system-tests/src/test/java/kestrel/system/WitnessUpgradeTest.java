@@ -6,8 +6,12 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import kestrel.cli.Invocation;
+import kestrel.cli.operate.UpgradeWitness;
 import kestrel.cluster.ClusterFolder;
 import kestrel.cluster.ClusterPlan;
+import kestrel.cluster.FolderVersion;
+import kestrel.cluster.legacy.OneStopUpgrade;
+import kestrel.protocol.Rulebook;
 import org.junit.jupiter.api.Test;
 
 /** How a real venue of release 0.6.0, which has no witness, comes by one. */
@@ -21,6 +25,10 @@ class WitnessUpgradeTest extends ReleasedFixture {
                         .err())
                 .contains("cannot be in a site's folder");
         assertThat(dir.resolve("cluster.toml")).hasContent(released);
+
+        // What a start leaves that is killed while it waits for its processes.
+        assertThat(UpgradeWitness.prepare(ClusterFolder.open(dir), null)).isPresent();
+        OneStopUpgrade.begin(ClusterFolder.open(dir));
 
         try (TestCluster venue = new TestCluster(ClusterFolder.open(dir))) {
             venue.succeed("up");
@@ -39,7 +47,9 @@ class WitnessUpgradeTest extends ReleasedFixture {
                     "restore --from=" + work.resolve("latest") + " --base-port=" + ClusterPlan.findFreePorts(40),
                     work.resolve("restored"));
             try (TestCluster restored = new TestCluster(ClusterFolder.open(work.resolve("restored")))) {
+                assertThat(restored.folder.file().version()).isEqualTo(FolderVersion.of(Rulebook.LATEST));
                 restored.succeed("up");
+                assertThat(restored.run("upgrade finalize").err()).contains("name one with --witness");
                 assertThat(restored.run("venue open").err()).contains("knows of no witness");
                 String name = "venue witness " + work.resolve("witness");
                 assertThat(restored.run(name).err()).contains("holds no payout log");

@@ -86,7 +86,9 @@ class StopTest extends Story {
 
         answers(sell(STOPS + 1, BTC_USD, 3, 1));
 
-        assertThat(openOrdersOf(ANN)).as("bids that the other key's stop has left").isEqualTo(bids + 1 - 300);
+        assertThat(openOrdersOf(ANN))
+                .as("bids that the other key's stop has left")
+                .isEqualTo(bids + 1 - 300);
         assertThat(openOrdersOf(BOB)).isEqualTo(STOPS - 800);
         failOver();
         passMillis(1000);

@@ -113,7 +113,8 @@ public final class MatchingMachine implements DerivedMachine {
                 pairs, books, extras, taker, quoting, protection, stops, publicIds, phases, rules, results, resting);
         expiries = new Expiries(pairs, books, extras, resting, matcher, rules, budget);
         shares = new CascadeShares(memory.addedIn(Rulebook.V0_8), rules);
-        cascade = new Cascade(pairs, waiting, books, resting, stops, matcher, expiries, limits, phases, shares, budget, results);
+        cascade = new Cascade(
+                pairs, waiting, books, resting, stops, matcher, expiries, limits, phases, shares, budget, results);
         PriceSearch search = new PriceSearch(added, books.levels());
         Uncross uncross =
                 new Uncross(pairs, books, resting, protection, publicIds, budget, results, taker.forSettlement);

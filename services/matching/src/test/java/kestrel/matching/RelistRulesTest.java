@@ -53,7 +53,11 @@ class RelistRulesTest {
         desk.list(guarded.withGrid(1, 5).succeeding(guarded, NEXT.id()));
         desk.send(new Request().limit(1, 8, NEXT.id(), SELL, TimeInForce.GTC, 23, 1), 1);
 
-        assertThat(desk.send(bid(9, 23), 115)).startsWith("#9 rests 1").last().asString().startsWith("breaker");
+        assertThat(desk.send(bid(9, 23), 115))
+                .startsWith("#9 rests 1")
+                .last()
+                .asString()
+                .startsWith("breaker");
     }
 
     private static Request bid(long id, long ticks) {

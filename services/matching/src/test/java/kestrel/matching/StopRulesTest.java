@@ -50,7 +50,11 @@ class StopRulesTest {
     @Test
     void stopsAgainstIcebergsLetLaterRequestsPassAndWaitThroughAHalt() {
         for (int i = 0; i < 250; i++) {
-            desk.send(new Request().limit(1, 1000 + i, Desk.PAIR, SELL, TimeInForce.GTC, 100, 1000).withDisplay(1), 1000);
+            desk.send(
+                    new Request()
+                            .limit(1, 1000 + i, Desk.PAIR, SELL, TimeInForce.GTC, 100, 1000)
+                            .withDisplay(1),
+                    1000);
         }
         for (long lots : new long[] {100_000, 100_000, 2}) {
             Request stop = new Request().limit(9, ++lastId, Desk.PAIR, BUY, TimeInForce.IOC, 100, lots);
@@ -66,7 +70,8 @@ class StopRulesTest {
 
         assertThat(entered(last)).isEmpty();
         assertThat(desk.limit(2, BUY, 1, 100)).endsWith("#2 filled");
-        assertThat(desk.at(100_000_000).change(PAIR.withState(PairState.HALTED))).isEmpty();
+        assertThat(desk.at(100_000_000).change(PAIR.withState(PairState.HALTED)))
+                .isEmpty();
         assertThat(desk.change(PAIR)).endsWith("#103 filled");
     }
 

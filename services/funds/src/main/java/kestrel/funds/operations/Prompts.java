@@ -131,7 +131,11 @@ public final class Prompts {
                 send(new Prompt(id, false, 0));
             }
             endRestIfDue(pair, nowMicros);
-            watched.set(id, isInAuction(pair) || (state.phases.restEndMicros(id) != 0 && !pair.state().hasEnded()));
+            watched.set(
+                    id,
+                    isInAuction(pair)
+                            || (state.phases.restEndMicros(id) != 0
+                                    && !pair.state().hasEnded()));
         }
     }
 
@@ -147,7 +151,9 @@ public final class Prompts {
     private void endRestIfDue(Pair pair, long nowMicros) {
         long endMicros = state.phases.restEndMicros(pair.id());
         boolean isFirst = state.partition == 0;
-        if (endMicros != 0 && nowMicros >= endMicros + (isFirst ? 0 : OVERDUE_MICROS) && pair.state() == PairState.OPEN) {
+        if (endMicros != 0
+                && nowMicros >= endMicros + (isFirst ? 0 : OVERDUE_MICROS)
+                && pair.state() == PairState.OPEN) {
             recorder.noteRest(pair.id(), 0);
             if (isFirst) {
                 send(new Prompt(pair.id(), false, 0));

@@ -83,6 +83,7 @@ public final class Host {
     private long snapshotStallNanos;
     private long untakenStallNanos;
     private boolean shortOfDisk;
+    private boolean isDeviceNearlyLow;
     private boolean refusesForDisk;
     private long roomForRefusals = DiskUse.AMPLE;
     private boolean stalled;
@@ -200,6 +201,8 @@ public final class Host {
 
     public DiskUse assessDisk(Disk disk) {
         measureDisk();
+        long freeBytes = disk.freeBytes();
+        isDeviceNearlyLow = freeBytes / 2 < tuning().get(Setting.DISK_RESERVE_BYTES);
         long graceBytes = sources.values().stream()
                 .mapToLong(source -> source.store().retention.graceBytes())
                 .sum();
@@ -208,13 +211,7 @@ public final class Host {
                 .mapToLong(archiver -> archiver == null ? 0 : archiver.bytesOnFullDevice())
                 .sum();
         DiskUse use = new DiskUse(
-                diskBytes,
-                graceBytes,
-                nextSnapshotBytes,
-                archivedBytes,
-                disk.freeBytes(),
-                disk.capacityBytes(),
-                tuning());
+                diskBytes, graceBytes, nextSnapshotBytes, archivedBytes, freeBytes, disk.capacityBytes(), tuning());
         roomForRefusals = use.roomForRefusals(sources.values().stream()
                 .map(source -> source.store().log())
                 .mapToLong(log -> log == null ? 0 : log.end() - log.start())
@@ -311,7 +308,7 @@ public final class Host {
      * anyway. Another's full disk is no reason: trimming here would not help it, and the backup may be what lets its archive shrink.
      */
     boolean isHeld() {
-        return !holders.isEmpty() && !shortOfDisk && !isNearItsShareOfDisk();
+        return !holders.isEmpty() && !shortOfDisk && !isDeviceNearlyLow && !isNearItsShareOfDisk();
     }
 
     /** Orders are refused at the share itself, and trimming takes a while to give the room back. */

@@ -197,6 +197,8 @@ public enum Change {
     NUMBERED_LIMIT_ANSWERED(2),
     /** As {@link #VALUE_COUNTED_IN_ANY_ORDER}, for another partition's account. */
     OTHERS_VALUE_COUNTED(5),
+    /** Pair, and when its resting stops want a prompt, or zero once one has been sent. */
+    REST_NOTED(2),
     /** Batch, and its next row as a payout: one that an operator books by hand, and that its account cannot cover yet. */
     BOOKING_OWED(0);
 

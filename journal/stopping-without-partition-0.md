@@ -44,6 +44,7 @@ A transfer's reference is unique across the venue: other rows under a used one a
 |---|---|
 | Skip partition 0 while it is away | A reference that partition 0 has used is used again for other rows. Both move money, and custody, which pays by reference, cannot tell them apart |
 | A home partition for each reference, by its hash | Any partition's absence then stops a share of everybody's transfers, which is worse than one partition's stopping all |
+| Tell every partition that runs of each reference | Two partitions can be away in turn, and then each knows references that the other does not |
 | Look the reference up in the ledger | The ledger lacks a batch whose rows all failed, and one that partition 0 has committed and the order log has not taken. That one moves money at the return, and nothing can stop it, since transfers always apply |
 | The order log keeps the references | It works, since a partition would move no money before the order log had granted the reference. But partition 0 must then wait for the grant too, so every transfer takes two more commits, and the order log needs funds' table of batches, with its retirement to the ledger |
 

@@ -55,6 +55,9 @@ public interface Leadership {
     /** Moves to a later version of the configuration. Partition 0 tells the lanes about new and changed pairs. */
     void configure(Venue venue);
 
+    /** Obeys what a later version stops, and stays in its own. */
+    default void stopAsIn(Venue later) {}
+
     /**
      * Called every turn after the inputs, and at least every 20 ms: releases or times out what waits.
      *

@@ -225,6 +225,11 @@ public final class DerivedService implements Source, StoreOwner<DerivedMachine> 
     }
 
     @Override
+    public boolean takesOffers() {
+        return !deadEnd().isEmpty() || (run != null && run.lacksHandover);
+    }
+
+    @Override
     public void digest(int knownPartitions, long stamp, Decoder payload) {
         if (index < wiring.shards()
                 && knownPartitions == wiring.venue().listing().partitions()) {
@@ -350,6 +355,8 @@ public final class DerivedService implements Source, StoreOwner<DerivedMachine> 
         long tickAt;
         long appliedAtTick;
         long progressedAt = host.platform().nanos();
+        /** Whether it waits for the first entries of a partition that is away. */
+        private boolean lacksHandover;
         /** Once set, the machine's state is not to be trusted. */
         @Nullable
         Halt halt;
@@ -527,9 +534,10 @@ public final class DerivedService implements Source, StoreOwner<DerivedMachine> 
                 return;
             }
             progressedAt = appliedBytes == appliedAtTick && host.isStalled() ? progressedAt : nowNanos;
+            lacksHandover = !feed.isOrdered() && !retired && nowNanos - progressedAt > HANDOVER_PATIENCE_NANOS;
             if (feed.isOrdered()) {
                 store.ensureSnapshot(LaneCursors::isOrdered);
-            } else if (!retired && nowNanos - progressedAt > HANDOVER_PATIENCE_NANOS) {
+            } else if (lacksHandover) {
                 store.replaceWith(header -> !feed.isOrdered() && LaneCursors.isOrdered(header));
             }
         }

@@ -27,7 +27,7 @@ public final class Rebuilds {
         mesh.onLinkChange(lanes::remove);
         mesh.on(MessageType.OFFER_SNAPSHOT, (from, message) -> {
             Source twin = sources.apply(message.text());
-            if (twin != null && !twin.deadEnd().isEmpty()) {
+            if (twin != null && twin.takesOffers()) {
                 Archiver archiver = twin.store().archiver;
                 if (archiver != null && message.hasRemaining()) {
                     archiver.answerFor(Inventory.read(message));

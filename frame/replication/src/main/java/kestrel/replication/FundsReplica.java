@@ -377,11 +377,11 @@ public final class FundsReplica extends Replica<Sequencer> {
         if (next == null || next.version() <= current.version()) {
             return;
         }
-        // Otherwise the death of that batch's partition would hold up this one's. The order log's own repair may need a
-        // venue.
-        if (group.partition > 0
-                && !orderWatch.isOrdered(mandate.state(), leaders.venueStamp())
-                && !healing.health.isMatchingStalled()) {
+        // Otherwise the death of that batch's partition would hold up this one's.
+        if (group.partition > 0 && !orderWatch.isOrdered(mandate.state(), leaders.venueStamp())) {
+            if (healing.health.isMatchingStalled()) {
+                leading.stopAsIn(next);
+            }
             return;
         }
         if (next.ownership().partitions() == current.ownership().partitions()) {

@@ -142,6 +142,11 @@ final class RoundRunner implements LeaderContext {
         leadership.configure(venue);
     }
 
+    void stopAsIn(Venue later, Round now) {
+        round = now;
+        leadership.stopAsIn(later);
+    }
+
     /** See {@link BatchWriter#handOver}. */
     void handOver(int mergedPartitions, Cursor start) {
         batch.handOver(lanes, mergedPartitions, start);

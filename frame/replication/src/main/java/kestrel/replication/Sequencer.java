@@ -74,6 +74,7 @@ final class Sequencer implements LogAuthor, QuotaScheduler.Rounds {
     private Round filling = new Round();
     private Wiring wiring;
     private Venue decidedVenue;
+    private long stoppedAsInVersion;
     private long undoBytes;
     private long workAt;
     private long rounds;
@@ -195,6 +196,17 @@ final class Sequencer implements LogAuthor, QuotaScheduler.Rounds {
         seals.await();
         sealNow();
         followVenue();
+    }
+
+    /** For a version that the order log lacks. No batch comes to rely on that, so none is held up if partition 0 is lost. */
+    void stopAsIn(Venue later) {
+        if (later.version() > stoppedAsInVersion && later.listing().history() == decidedVenue.listing().history()) {
+            stoppedAsInVersion = later.version();
+            finishAllRounds();
+            runner.stopAsIn(later, describe(filling));
+            seals.await();
+            sealNow();
+        }
     }
 
     /** The urgent part of a turn: answers what has committed, and appends and seals what has been decided. */

@@ -1,5 +1,9 @@
 package kestrel.operations;
 
+import kestrel.replication.FeedbackCursors;
+import kestrel.replication.BatchReader;
+import kestrel.log.SnapshotHeader;
+import kestrel.log.SnapshotFile;
 import java.nio.file.Path;
 import java.util.List;
 import kestrel.cluster.ArchivePlace;
@@ -71,6 +75,18 @@ final class AbsentPartitions {
             sink.take(entryStamp, payload, after);
         });
         return last[0];
+    }
+
+    /** How far a partition had taken each lane's results by its last batch that the order log has. It will ask for none before. */
+    FeedbackCursors feedback(int partition, long orderEnd) {
+        String service = ServiceNames.funds(partition);
+        SnapshotHeader start = earlier != null && earlier.part(service).hasSnapshot()
+                ? SnapshotFile.header(earlier.root, Manifest.snapshotPath(earlier.root, service))
+                : SnapshotHeader.empty(0);
+        FeedbackCursors feedback = new FeedbackCursors(start.inputs());
+        BatchReader batch = new BatchReader();
+        readAll(partition, start.output(), orderEnd, Long.MAX_VALUE, (_, payload, _) -> batch.read(payload, feedback));
+        return feedback;
     }
 
     private void readAll(int partition, Cursor from, long orderEnd, long stamp, Backup.Sink sink) {

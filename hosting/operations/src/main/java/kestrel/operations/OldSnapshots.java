@@ -1,5 +1,9 @@
 package kestrel.operations;
 
+import kestrel.replication.FeedbackCursors;
+import java.util.stream.LongStream;
+import java.util.Map;
+import java.util.HashMap;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -49,6 +53,9 @@ final class OldSnapshots {
     /** Of the backups that this site has taken in this history. Another's record may never have come here. */
     private final List<Manifest> own = new ArrayList<>();
 
+    /** By the service of each partition that is away, and so cannot say what it needs of the lanes. */
+    private final Map<String, FeedbackCursors> absent = new HashMap<>();
+
     OldSnapshots(Site site, ClusterSurvey survey, @Nullable Path named) {
         this.site = site;
         this.survey = survey;
@@ -66,6 +73,18 @@ final class OldSnapshots {
                 own.add(manifest);
             }
         }
+        wiring.groups().stream()
+                .filter(survey::isAway)
+                .forEach(partition -> absent.put(ServiceNames.funds(partition), feedbackOf(partition, named)));
+    }
+
+    private FeedbackCursors feedbackOf(int partition, @Nullable Path named) {
+        long orderEnd = Backup.furthest(survey, ServiceNames.ORDER).status().end();
+        Function<@Nullable Path, FeedbackCursors> from =
+                backup -> new AbsentPartitions(site, List.of(partition), backup).feedback(partition, orderEnd);
+        return named != null && isOwn(named)
+                ? from.apply(named)
+                : ArchivedBackups.withLatest(site.folder, from::apply).orElseGet(() -> from.apply(null));
     }
 
     private boolean isOwn(Path backup) {
@@ -170,7 +189,11 @@ final class OldSnapshots {
 
     /** Where the earliest of the consumers' snapshots leaves the lane's log. */
     private long neededFrom(int lane, Function<List<Snapshots.Kept>, Snapshots.Kept> which) {
-        return survey.holders().keySet().stream()
+        LongStream ofAbsent = lane < wiring.shards()
+                ? absent.values().stream().mapToLong(feedback -> feedback.position(lane))
+                : LongStream.empty();
+        LongStream ofPresent = survey.holders().keySet().stream()
+                .filter(service -> !absent.containsKey(service))
                 .filter(service -> service.equals(ServiceNames.SETTLEMENT)
                         || (lane < wiring.shards()
                                 && IntStream.range(0, wiring.partitions())
@@ -180,14 +203,16 @@ final class OldSnapshots {
                 .map(copy -> copy.status().snapshots())
                 .mapToLong(kept -> kept.isEmpty()
                         ? 0
-                        : Math.max(0, which.apply(kept).header().input(lane).position()))
-                .min()
-                .orElse(0);
+                        : Math.max(0, which.apply(kept).header().input(lane).position()));
+        return LongStream.concat(ofAbsent, ofPresent).min().orElse(0);
     }
 
     /** A member gives entries only after a cursor whose chain is its own, so this also refuses a snapshot of another history. */
     private boolean isFollowed(int lane, SnapshotHeader header) {
         return fundsLogs(survey).allMatch(service -> {
+            if (absent.containsKey(service)) {
+                return LaneCursors.isOrdered(header);
+            }
             List<ClusterSurvey.Copy> members = survey.copies(service);
             return members.stream().anyMatch(member -> {
                 Cursor from = inputFrom(wiring, member, lane, header);

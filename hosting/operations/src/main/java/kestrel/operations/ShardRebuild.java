@@ -1,5 +1,6 @@
 package kestrel.operations;
 
+import kestrel.pipeline.stream.LaneCursors;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -110,9 +111,10 @@ public final class ShardRebuild {
                         .status()
                         .watermark()
                 + 1;
-        site.await("every partition to commit", () -> {
+        site.await("every partition that runs to commit", () -> {
             site.demand(stamp);
-            return Site.unless(site.survey().committedStamp() >= stamp, "one has no leader, or is behind");
+            ClusterSurvey survey = site.survey();
+            return Site.unless(survey.committedStamp(survey.presentGroups()) >= stamp, "one has no leader, or is behind");
         });
         OldSnapshots old = new OldSnapshots(site, site.survey(), backup);
         Map<Integer, Snapshots> seeds = new TreeMap<>();
@@ -198,8 +200,13 @@ public final class ShardRebuild {
 
     private boolean isAtDeadEnd(ClusterSurvey survey, int lane) {
         List<ClusterSurvey.Copy> twins = twins(survey, lane);
+        // A replay from before the order log began needs every partition.
+        boolean lacksPartition = wiring.groups().stream().anyMatch(survey::isAway);
         return !twins.isEmpty()
-                && twins.stream().noneMatch(twin -> twin.status().deadEnd().isEmpty());
+                && twins.stream()
+                        .map(ClusterSurvey.Copy::status)
+                        .allMatch(twin -> !twin.deadEnd().isEmpty()
+                                || (lacksPartition && twin.snapshots().stream().noneMatch(kept -> LaneCursors.isOrdered(kept.header()))));
     }
 
     private boolean trades(ClusterSurvey survey, int lane) {

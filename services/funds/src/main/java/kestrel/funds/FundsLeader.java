@@ -365,6 +365,19 @@ final class FundsLeader implements Leadership {
     }
 
     @Override
+    public void stopAsIn(Venue later) {
+        sessions.flush();
+        Venue current = Objects.requireNonNull(state.venue());
+        Venue stopped = Stopgaps.stoppedAsIn(later, current);
+        if (!stopped.equals(current)) {
+            recorder.configure(stopped);
+            freezer.follow();
+            waiters.wake();
+        }
+        operators.onStoppedAsIn(later);
+    }
+
+    @Override
     public boolean work(long nowNanos) {
         throttles.watchForStall();
         sessions.flush();

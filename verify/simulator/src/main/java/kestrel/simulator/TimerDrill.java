@@ -96,15 +96,16 @@ final class TimerDrill {
     private void losePartition(long account) {
         List<Machine> members = cluster.holders(
                 ServiceNames.funds(cluster.wiring().venue().listing().partitionOf(account)));
-        Duration outage = Dice.millis(random, 1100, 2200);
+        Duration outage = Dice.millis(random, 1100, 2000);
         AbsenceWatch watch = evidence.watchAbsence(account);
-        switch (random.nextInt(4)) {
+        List<Host> orderLog = hostsOf(cluster.holders(ServiceNames.ORDER));
+        switch (random.nextInt(8)) {
             case 0 -> members.forEach(member -> member.stop(false, outage));
             case 1 -> members.forEach(member -> member.host.pause(outage));
             case 2 -> members.stream().filter(member -> !member.leads()).forEach(member -> member.host.pause(outage));
-            default ->
-                new NetworkFaults(world)
-                        .cutBothWays(hostsOf(members), hostsOf(cluster.holders(ServiceNames.ORDER)), outage);
+            case 3 -> new NetworkFaults(world).cutBothWays(hostsOf(members), orderLog, outage);
+            // Its leader still hears the order log, and so goes on accepting orders until the timer fires.
+            default -> new NetworkFaults(world).cut(hostsOf(members), orderLog, outage);
         }
         world.runFor(outage.minusNanos(1));
         watch.onReturn();

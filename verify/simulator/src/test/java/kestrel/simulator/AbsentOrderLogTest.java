@@ -2,6 +2,10 @@ package kestrel.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import kestrel.protocol.operate.SetHalted;
+import kestrel.protocol.TimeInForce;
+import kestrel.protocol.Side;
+import kestrel.protocol.Request;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -59,6 +63,38 @@ class AbsentOrderLogTest extends FixScene {
         assertThat(balanceOf(4)).isEqualTo(OPENING);
         await(answer::isDone);
         assertThat(balanceOf(4)).isEqualTo(OPENING + 7);
+    }
+
+    @Test
+    void aFreezeHoldsAndTiesNobodyToPartitionZero() {
+        fromDesk(new Request().limit(3, 1, 0, Side.BUY, TimeInForce.GTC, 11, 1));
+        fromDesk(new Request().limit(5, 1, 0, Side.BUY, TimeInForce.GTC, 10, 1));
+        run(100);
+        orderLog().forEach(member -> member.stop(false, Duration.ofSeconds(5)));
+        run(3000);
+        var _ = begin(client -> client.operate(new SetFrozen(3, true)));
+        run(500);
+        cluster.holders(ServiceNames.funds(0)).forEach(member -> member.stop(false, Duration.ofMinutes(1)));
+        run(4000);
+
+        fromDesk(new Request().limit(7, 1, 0, Side.SELL, TimeInForce.IOC, 10, 2));
+
+        assertThat(List.of(balanceOf(3), balanceOf(5))).containsExactly(OPENING, OPENING + 1);
+    }
+
+    @Test
+    void aHaltReturnsAndHoldsThoughPartitionZeroIsLostBeforeTheOrderLogHasIt() {
+        fromDesk(new Request().limit(5, 1, 0, Side.BUY, TimeInForce.GTC, 10, 1));
+        run(100);
+        orderLog().forEach(member -> member.stop(false, Duration.ofSeconds(5)));
+        run(3000);
+        ask(client -> client.operate(new SetHalted(true)));
+        cluster.holders(ServiceNames.funds(0)).forEach(member -> member.stop(false, Duration.ofMinutes(1)));
+        run(4000);
+
+        fromDesk(new Request().limit(7, 1, 0, Side.SELL, TimeInForce.IOC, 10, 1));
+
+        assertThat(balanceOf(5)).isEqualTo(OPENING);
     }
 
     private void assertWaitsForOrderLog(Function<Client, CompletableFuture<?>> call) {

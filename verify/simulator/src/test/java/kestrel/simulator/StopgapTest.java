@@ -68,6 +68,7 @@ class StopgapTest extends FixScene {
 
         operate(new SetFrozen(4, true));
 
+        assertThat(cluster.isLive()).isFalse();
         run(100);
         assertThat(labelsOf(4)).isEmpty();
         assertThat(List.of(buys(4), buys(7))).containsExactly(false, true);

@@ -55,6 +55,29 @@ class ShardRebuildTest {
         }
     }
 
+    @Test
+    void aShardIsRebuiltAndMovedWhileAPartitionIsAway() {
+        try (TestCluster cluster = new TestCluster(files.resolve("k"), "--partitions=2", "--set=snapshot_interval_ms=300")) {
+            cluster.upAndFund();
+            cluster.trade(200);
+            cluster.succeed("backup");
+            cluster.trade(200);
+            String orders = cluster.succeed("orders");
+            cluster.handle.processes().kill(List.of("funds-3", "funds-4", "funds-5"));
+            cluster.handle.processes().stop(TWINS);
+            TWINS.forEach(twin -> ClusterFolder.deleteTree(cluster.folder.dataDir(twin)));
+            cluster.handle.processes().start(TWINS);
+
+            assertThat(cluster.succeed("shard rebuild")).contains("rebuilt shard-0");
+            cluster.succeed("shard move", "0", "--from=matching-0", "--to=spare-0");
+
+            cluster.succeed("up");
+            assertThat(cluster.succeed("orders")).isEqualTo(orders);
+            cluster.trade(200);
+            cluster.succeed("audit");
+        }
+    }
+
     private static void tradeUntilTrimmed(TestCluster cluster) {
         long end = cluster.logOf("funds-0", "funds-0").end();
         while (Stream.of("funds-0", "funds-1", "funds-2")

@@ -47,4 +47,9 @@ public record Dismiss(String process) implements Operation {
     public String describe(Listing listing) {
         return "dismiss " + process;
     }
+
+    @Override
+    public boolean needs(int partition, Venue after) {
+        return false;
+    }
 }

@@ -49,4 +49,9 @@ public record Enrol(Enrolment process) implements Operation {
     public String describe(Listing listing) {
         return "enrol %s as %s at %s:%s".formatted(process.name(), process.role(), process.host(), process.port());
     }
+
+    @Override
+    public boolean needs(int partition, Venue after) {
+        return false;
+    }
 }

@@ -1,5 +1,8 @@
 package kestrel.protocol.operate;
 
+import kestrel.protocol.Key;
+import java.util.Set;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import kestrel.protocol.Decoder;
@@ -34,14 +37,7 @@ public record Stopgaps(long decidedUpTo, List<Stopgap> pending) {
         Stopgaps known = venue.stopgaps();
         List<Stopgap> fresh =
                 stopgaps.stream().filter(each -> each.number() > known.latest()).toList();
-        Venue next = venue;
-        for (Stopgap stopgap : fresh) {
-            try {
-                next = stopgap.operation().applyTo(next);
-            } catch (Declined _) {
-                // This version lacks its pair or key, or that has ended.
-            }
-        }
+        Venue next = applyAll(fresh.stream().map(Stopgap::operation).toList(), venue);
         return fresh.isEmpty()
                 ? venue
                 : next.withStopgaps(new Stopgaps(
@@ -49,10 +45,44 @@ public record Stopgaps(long decidedUpTo, List<Stopgap> pending) {
                         Stream.concat(known.pending.stream(), fresh.stream()).toList()));
     }
 
+    /** The venue, still in its version, under whatever a later one stops. */
+    public static Venue stoppedAsIn(Venue later, Venue venue) {
+        List<Operation> stops = new ArrayList<>();
+        if (later.listing().isHalted() && !venue.listing().isHalted()) {
+            stops.add(new SetHalted(true));
+        }
+        Set<Long> frozen = Set.copyOf(venue.frozen());
+        later.frozen().stream().filter(account -> !frozen.contains(account)).forEach(account -> stops.add(new SetFrozen(account, true)));
+        later.keys().stream().filter(Key::revoked).forEach(key -> stops.add(new RevokeKey(key.id())));
+        Venue next = applyAll(stops, venue);
+        return applyAll(
+                next.listing().pairs().stream()
+                        .<Operation>mapMulti((pair, out) -> {
+                            SetPairState set = new SetPairState(pair.id(), later.listing().pairs().get(pair.id()).state());
+                            if (set.onlyStops() && set.state() != pair.state()) {
+                                out.accept(set);
+                            }
+                        })
+                        .toList(),
+                next);
+    }
+
     /** Keeps what is pending in {@code known} in force in {@code next}. Another history's order log may lack it, so nobody would end it. */
     public static Venue carryOver(Venue known, Venue next) {
         return known.listing().history() == next.listing().history()
                 ? apply(known.stopgaps().pending, next)
                 : next.withStopgaps(new Stopgaps(next.stopgaps().decidedUpTo, List.of()));
+    }
+
+    private static Venue applyAll(List<Operation> stops, Venue venue) {
+        Venue next = venue;
+        for (Operation stop : stops) {
+            try {
+                next = stop.applyTo(next);
+            } catch (Declined _) {
+                // This version lacks its pair or key, or that has ended.
+            }
+        }
+        return next;
     }
 }

@@ -21,6 +21,11 @@ public interface Source {
         return "";
     }
 
+    /** Whether it cannot go on without a snapshot from elsewhere, and so takes a tool's. */
+    default boolean takesOffers() {
+        return !deadEnd().isEmpty();
+    }
+
     /** What the service waits for that may yet come by itself, or an empty text. */
     default String waitsFor() {
         return "";

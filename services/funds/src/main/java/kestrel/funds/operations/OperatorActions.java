@@ -73,6 +73,8 @@ public final class OperatorActions {
     private final StopgapProposals proposals;
     /** The version in which this leader of partition 0 last decided a stopgap. */
     private long stoppedIn;
+    /** Of a version that the order log lacks, and that differs from this partition's only in what runs where. */
+    private long obeyedVersion;
 
     public OperatorActions(
             FundsState state,
@@ -186,6 +188,18 @@ public final class OperatorActions {
         context.requestSeal();
     }
 
+    /** The commands that tend machines, and a halt, must return while the order log is away. */
+    public void onStoppedAsIn(Venue later) {
+        Venue venue = Objects.requireNonNull(state.venue());
+        if (venue.listing().equals(later.listing())
+                && venue.keys().equals(later.keys())
+                && venue.frozen().equals(later.frozen())
+                && venue.terms().equals(later.terms())
+                && venue.rulebook() == later.rulebook()) {
+            obeyedVersion = later.version();
+        }
+    }
+
     private long propose(Key key, Call.Operate call, Venue venue) {
         proposals.propose(key, call, venue);
         return Decisions.UNDECIDED;
@@ -252,7 +266,7 @@ public final class OperatorActions {
         Venue venue = Objects.requireNonNull(state.venue());
         if (!sender.has(Key.Access.RISK)) {
             outbox.fail(caller, call.callId(), Reason.FORBIDDEN);
-        } else if (venue.version() < call.leastVersion()) {
+        } else if (Math.max(venue.version(), obeyedVersion) < call.leastVersion()) {
             outbox.fail(caller, call.callId(), Reason.RESULTS_PENDING);
         } else {
             List<Key> keys = venue.keys().stream()

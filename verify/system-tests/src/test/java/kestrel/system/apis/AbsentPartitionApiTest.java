@@ -66,6 +66,19 @@ class AbsentPartitionApiTest {
     }
 
     @Test
+    void aKeyOfAllAccountsReadsBothFeedsWhileAPartitionIsAway() throws InterruptedException {
+        try (TestVenue venue = new TestVenue(false, Tuning.DEFAULT, 2);
+                WebClient web = venue.web(0, venue.folder().trader())) {
+            venue.fund(2);
+            venue.cluster().processes().stop(List.of("funds-3", "funds-4", "funds-5"));
+
+            // A busy host may leave the other without a leader for a moment.
+            TestVenue.await(() -> web.get("/v1/orders/feed").status() == 200);
+            TestVenue.await(() -> web.get("/v1/ledger").status() == 200);
+        }
+    }
+
+    @Test
     void theListingIsGivenWithoutTheFirstPartition() throws InterruptedException {
         try (TestVenue venue = new TestVenue(false, Tuning.DEFAULT, 2);
                 WebClient web = venue.web(0, venue.folder().trader())) {

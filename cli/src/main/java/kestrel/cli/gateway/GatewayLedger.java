@@ -50,7 +50,8 @@ final class GatewayLedger implements LedgerSource {
 
     private static Accounts accountsOf(Search search) {
         return switch (search.topic()) {
-            // The order log has all that a feed's reader can have been confirmed, and what an absent partition adds comes after the cursor.
+            // The order log has all that a feed's reader can have been confirmed, and what an absent partition adds
+            // comes after the cursor.
             case FEED, EVENTS -> Accounts.none();
             case GAP -> search.accounts();
             case ACCOUNT, STATEMENT, ORDER, LATEST, CLOSED -> Accounts.range(search.owner(), search.owner());

@@ -200,7 +200,8 @@ final class Sequencer implements LogAuthor, QuotaScheduler.Rounds {
 
     /** For a version that the order log lacks. No batch comes to rely on that, so none is held up if partition 0 is lost. */
     void stopAsIn(Venue later) {
-        if (later.version() > stoppedAsInVersion && later.listing().history() == decidedVenue.listing().history()) {
+        if (later.version() > stoppedAsInVersion
+                && later.listing().history() == decidedVenue.listing().history()) {
             stoppedAsInVersion = later.version();
             finishAllRounds();
             runner.stopAsIn(later, describe(filling));

@@ -1,9 +1,5 @@
 package kestrel.operations;
 
-import kestrel.replication.FeedbackCursors;
-import kestrel.replication.BatchReader;
-import kestrel.log.SnapshotHeader;
-import kestrel.log.SnapshotFile;
 import java.nio.file.Path;
 import java.util.List;
 import kestrel.cluster.ArchivePlace;
@@ -13,10 +9,14 @@ import kestrel.log.DiskCopy;
 import kestrel.log.Folder;
 import kestrel.log.SegmentCopies;
 import kestrel.log.Segments;
+import kestrel.log.SnapshotFile;
+import kestrel.log.SnapshotHeader;
 import kestrel.pipeline.spec.ServiceNames;
 import kestrel.pipeline.stream.StreamSpec;
 import kestrel.protocol.Decoder;
 import kestrel.replication.BatchCopies;
+import kestrel.replication.BatchReader;
+import kestrel.replication.FeedbackCursors;
 import kestrel.runtime.FolderDisk;
 import org.jspecify.annotations.Nullable;
 

@@ -1,15 +1,14 @@
 package kestrel.operations;
 
-import kestrel.replication.FeedbackCursors;
-import java.util.stream.LongStream;
-import java.util.Map;
-import java.util.HashMap;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Function;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import kestrel.audit.ClusterSurvey;
 import kestrel.cluster.ArchivePlace;
@@ -34,6 +33,7 @@ import kestrel.pipeline.stream.LaneCursors;
 import kestrel.protocol.Encoder;
 import kestrel.protocol.MalformedException;
 import kestrel.protocol.Stamp;
+import kestrel.replication.FeedbackCursors;
 import kestrel.runtime.FolderDisk;
 import org.jspecify.annotations.Nullable;
 

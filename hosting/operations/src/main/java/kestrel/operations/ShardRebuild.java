@@ -1,6 +1,5 @@
 package kestrel.operations;
 
-import kestrel.pipeline.stream.LaneCursors;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -22,6 +21,7 @@ import kestrel.pipeline.mesh.MessageType;
 import kestrel.pipeline.spec.Role;
 import kestrel.pipeline.spec.ServiceNames;
 import kestrel.pipeline.spec.Wiring;
+import kestrel.pipeline.stream.LaneCursors;
 import kestrel.protocol.Encoder;
 import kestrel.runtime.FolderDisk;
 import org.jspecify.annotations.Nullable;
@@ -114,7 +114,8 @@ public final class ShardRebuild {
         site.await("every partition that runs to commit", () -> {
             site.demand(stamp);
             ClusterSurvey survey = site.survey();
-            return Site.unless(survey.committedStamp(survey.presentGroups()) >= stamp, "one has no leader, or is behind");
+            return Site.unless(
+                    survey.committedStamp(survey.presentGroups()) >= stamp, "one has no leader, or is behind");
         });
         OldSnapshots old = new OldSnapshots(site, site.survey(), backup);
         Map<Integer, Snapshots> seeds = new TreeMap<>();
@@ -206,7 +207,9 @@ public final class ShardRebuild {
                 && twins.stream()
                         .map(ClusterSurvey.Copy::status)
                         .allMatch(twin -> !twin.deadEnd().isEmpty()
-                                || (lacksPartition && twin.snapshots().stream().noneMatch(kept -> LaneCursors.isOrdered(kept.header()))));
+                                || (lacksPartition
+                                        && twin.snapshots().stream()
+                                                .noneMatch(kept -> LaneCursors.isOrdered(kept.header()))));
     }
 
     private boolean trades(ClusterSurvey survey, int lane) {

@@ -2,10 +2,6 @@ package kestrel.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import kestrel.protocol.operate.SetHalted;
-import kestrel.protocol.TimeInForce;
-import kestrel.protocol.Side;
-import kestrel.protocol.Request;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -14,11 +10,15 @@ import java.util.function.Function;
 import kestrel.client.Client;
 import kestrel.client.TransferBatch;
 import kestrel.pipeline.spec.ServiceNames;
+import kestrel.protocol.Request;
+import kestrel.protocol.Side;
+import kestrel.protocol.TimeInForce;
 import kestrel.protocol.client.Accounts;
 import kestrel.protocol.funds.Balance;
 import kestrel.protocol.funds.Call;
 import kestrel.protocol.operate.RevokeKey;
 import kestrel.protocol.operate.SetFrozen;
+import kestrel.protocol.operate.SetHalted;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;

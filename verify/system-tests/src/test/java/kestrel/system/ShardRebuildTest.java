@@ -57,7 +57,8 @@ class ShardRebuildTest {
 
     @Test
     void aShardIsRebuiltAndMovedWhileAPartitionIsAway() {
-        try (TestCluster cluster = new TestCluster(files.resolve("k"), "--partitions=2", "--set=snapshot_interval_ms=300")) {
+        try (TestCluster cluster =
+                new TestCluster(files.resolve("k"), "--partitions=2", "--set=snapshot_interval_ms=300")) {
             cluster.upAndFund();
             cluster.trade(200);
             cluster.succeed("backup");

@@ -1,12 +1,12 @@
 package kestrel.protocol.operate;
 
-import kestrel.protocol.Key;
-import java.util.Set;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Stream;
 import kestrel.protocol.Decoder;
 import kestrel.protocol.Encoder;
+import kestrel.protocol.Key;
 import kestrel.protocol.Venue;
 
 /**
@@ -52,13 +52,17 @@ public record Stopgaps(long decidedUpTo, List<Stopgap> pending) {
             stops.add(new SetHalted(true));
         }
         Set<Long> frozen = Set.copyOf(venue.frozen());
-        later.frozen().stream().filter(account -> !frozen.contains(account)).forEach(account -> stops.add(new SetFrozen(account, true)));
+        later.frozen().stream()
+                .filter(account -> !frozen.contains(account))
+                .forEach(account -> stops.add(new SetFrozen(account, true)));
         later.keys().stream().filter(Key::revoked).forEach(key -> stops.add(new RevokeKey(key.id())));
         Venue next = applyAll(stops, venue);
         return applyAll(
                 next.listing().pairs().stream()
                         .<Operation>mapMulti((pair, out) -> {
-                            SetPairState set = new SetPairState(pair.id(), later.listing().pairs().get(pair.id()).state());
+                            SetPairState set = new SetPairState(
+                                    pair.id(),
+                                    later.listing().pairs().get(pair.id()).state());
                             if (set.onlyStops() && set.state() != pair.state()) {
                                 out.accept(set);
                             }

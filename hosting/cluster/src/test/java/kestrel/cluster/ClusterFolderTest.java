@@ -93,8 +93,8 @@ class ClusterFolderTest {
         create(path);
         Path file = path.resolve("cluster.toml");
         String good = Files.readString(file);
-        Files.writeString(file, good.replace("version = 5", "version = 6"));
-        assertThatThrownBy(() -> ClusterFolder.open(path)).hasMessageContaining("version 6");
+        Files.writeString(file, good.replace("version = " + FolderVersion.CURRENT, "version = 9"));
+        assertThatThrownBy(() -> ClusterFolder.open(path)).hasMessageContaining("version 9");
         Files.writeString(file, good.replace("spin =", "spinn ="));
         assertThatThrownBy(() -> ClusterFolder.open(path)).hasMessageEndingWith("unknown key spinn");
     }
@@ -123,7 +123,7 @@ class ClusterFolderTest {
         create(path);
         Path file = path.resolve("cluster.toml");
         String released =
-                "# Zürich, version = 1\r\n" + Files.readString(file).replace("version = 5", "version=1 # ours");
+                "# Zürich, version = 1\r\n" + Files.readString(file).replace("version = " + FolderVersion.CURRENT, "version=1 # ours");
         Files.writeString(file, released);
 
         ClusterFolder folder = ClusterFolder.open(path);

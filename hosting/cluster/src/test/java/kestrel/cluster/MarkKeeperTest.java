@@ -14,6 +14,7 @@ import kestrel.protocol.Sites;
 import kestrel.replication.watch.ArchiveMark;
 import kestrel.replication.watch.ArchiveMark.Finding;
 import kestrel.runtime.FolderDisk;
+import kestrel.protocol.Rulebook;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -26,7 +27,7 @@ class MarkKeeperTest {
     @BeforeEach
     void createVenueOfTheLastRelease() throws IOException {
         ClusterFolder.create(files.resolve("venue"), new ClusterPlan(Layout.SMALL), ArchiveOwnerTest.LISTING);
-        setVersion(FolderVersion.CURRENT, FolderVersion.CURRENT - 1);
+        setVersion(FolderVersion.CURRENT, FolderVersion.of(Rulebook.V0_6_0));
         useStorage("first");
     }
 
@@ -38,7 +39,7 @@ class MarkKeeperTest {
         assertThat(keep(true)).isEqualTo(Finding.NOTHING);
         assertThat(marksIn("first")).map(WatchMark::member).containsExactly("funds-0");
 
-        setVersion(FolderVersion.CURRENT - 1, FolderVersion.CURRENT);
+        setVersion(FolderVersion.of(Rulebook.V0_6_0), FolderVersion.of(Rulebook.V0_7));
         assertThat(keep(true)).isEqualTo(Finding.NOTHING);
         assertThat(marksIn("first")).isEmpty();
     }

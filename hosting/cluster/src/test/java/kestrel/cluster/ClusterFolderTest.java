@@ -122,8 +122,8 @@ class ClusterFolderTest {
     void aProcessShutsEarlierReleasesOutBeforeItTouchesItsData(@TempDir Path path) throws IOException {
         create(path);
         Path file = path.resolve("cluster.toml");
-        String released =
-                "# Zürich, version = 1\r\n" + Files.readString(file).replace("version = " + FolderVersion.CURRENT, "version=1 # ours");
+        String released = "# Zürich, version = 1\r\n"
+                + Files.readString(file).replace("version = " + FolderVersion.CURRENT, "version=1 # ours");
         Files.writeString(file, released);
 
         ClusterFolder folder = ClusterFolder.open(path);

@@ -121,7 +121,7 @@ final class RequestMix {
         }
         if (sharesExpiries) {
             // Out of the way on one side, so that about half of these move their order across the book.
-            return replace.withStop(MIDDLE_TICKS + (random.nextBoolean() ? 2 : -2) * SPREAD_TICKS);
+            return replace.withStop(MIDDLE_TICKS + (random.nextBoolean() ? 2L : -2L) * SPREAD_TICKS);
         }
         return random.nextBoolean() ? replace.withStop(price()) : replace;
     }

@@ -24,6 +24,7 @@ What is needed is less than a second decider. An action that only stops somethin
   Whoever takes a later version applies its pending stopgaps again, until that version says that partition 0 has decided them. A separate table in funds was the first plan, and would have left a revoked key's streams open.
 - **It ends by number.** Dropping a stopgap once a version shows its effect goes wrong, since a partition may skip the version between a halt and an opening. The numbers are the order log's stamps, and not a count, which a restore could take back.
 - **At a return.** A new leader takes no request until it has a receipt and the latest version. A leader that was only cut off has accepted orders already, so the order log marks those that a stopgap may concern, and they end as `stale`.
+  At first the mark named only accounts, so a halt of one pair also ended the same account's order on another. The simulator found that, and the mark now names pairs too.
 - **Once.** It carries the action's id, so partition 0 does not repeat one that it had decided before it went. The order log drops a proposal that comes when partition 0 is present. That also keeps a firm from passing its pace of freezes.
 - **Against late lifts.** An `open` may have waited out the absence in a socket. Partition 0 puts off any action that was sent under a version from before the stopgap, so only a client that is still there repeats it.
 

@@ -26,6 +26,7 @@ public final class SliceReader {
     private List<Long> stranded = List.of();
     private boolean late;
     private List<Long> lateAccounts = List.of();
+    private List<Integer> latePairs = List.of();
     private long salt;
     private long limitNumber;
     private Rulebook rules = Rulebook.V0_2;
@@ -39,6 +40,7 @@ public final class SliceReader {
         boolean isLateForSome = first == SliceWriter.LATE_FOR_BYTE;
         in.skip(late || isLateForSome ? 1 : first == SliceWriter.FOR_ORDER_LOG_BYTE ? in.remaining() : 0);
         lateAccounts = isLateForSome ? in.list(Decoder::varint) : List.of();
+        latePairs = isLateForSome ? in.list(Decoder::count) : List.of();
         rules = Rulebook.V0_2;
         if (in.hasRemaining() && (in.array()[in.offset()] & 0xFF) == SliceWriter.RULES_BYTE) {
             in.skip(1);
@@ -82,8 +84,8 @@ public final class SliceReader {
     }
 
     /** See {@link SliceWriter#late} and {@link SliceWriter#lateFor}. */
-    public boolean isLateFor(long account) {
-        return late || (!lateAccounts.isEmpty() && Collections.binarySearch(lateAccounts, account) >= 0);
+    public boolean isLateFor(long account, int pair) {
+        return late || (!lateAccounts.isEmpty() && Collections.binarySearch(lateAccounts, account) >= 0) || (!latePairs.isEmpty() && Collections.binarySearch(latePairs, pair) >= 0);
     }
 
     public boolean hasNext() {

@@ -45,9 +45,11 @@ public final class SliceWriter {
         output().u8(LATE_BYTE);
     }
 
-    /** In place of {@link #late}, where only these accounts' requests are: their timers have fired, or an operator has stopped them. They are in rising order. */
-    public void lateFor(List<Long> accounts) {
-        output().u8(LATE_FOR_BYTE).list(accounts, (account, to) -> to.varint(account));
+    /** In place of {@link #late}, where only the requests of these accounts, and on these pairs, are. Both are in rising order. */
+    public void lateFor(List<Long> accounts, List<Integer> pairs) {
+        output().u8(LATE_FOR_BYTE)
+                .list(accounts, (account, to) -> to.varint(account))
+                .list(pairs, (pair, to) -> to.varint(pair));
     }
 
     /** Returns the slice, begun as one that holds the order log's own records. A {@link SliceReader} finds it empty. */

@@ -19,7 +19,6 @@ import kestrel.platform.Agent;
 import kestrel.protocol.Decoder;
 import kestrel.protocol.Encoder;
 import kestrel.protocol.LaneRecord;
-import kestrel.protocol.Request;
 import kestrel.protocol.Rulebook;
 import kestrel.protocol.SliceReader;
 import kestrel.protocol.SliceWriter;
@@ -310,7 +309,7 @@ final class Orderer implements LogAuthor {
                 if (late && lane < wiring.shards()) {
                     new SliceWriter(entry.slice(lane)).late();
                 } else if (lane < wiring.shards() && (machine.absences.hasFired(source) || !missed.isEmpty())) {
-                    markStoppedAccounts(source, missed, slice, entry.slice(lane));
+                    markStopped(source, missed, slice, entry.slice(lane));
                 }
                 entry.slice(lane).raw(slice.array(), slice.offset(), slice.remaining());
                 hasWork = true;
@@ -342,20 +341,25 @@ final class Orderer implements LogAuthor {
     }
 
     /** The partition accepted these requests before it heard that their accounts' timers had fired, or of a stopgap, however fresh its batch is. */
-    private void markStoppedAccounts(int source, List<Stopgap> missed, Decoder slice, Encoder out) {
+    private void markStopped(int source, List<Stopgap> missed, Decoder slice, Encoder out) {
         SortedSet<Long> accounts = new TreeSet<>();
+        SortedSet<Integer> pairs = new TreeSet<>();
         SliceReader records =
                 new SliceReader().wrap(new Decoder().wrap(slice.array(), slice.offset(), slice.remaining()));
         while (records.hasNext()) {
-            Request request = records.request;
-            if (records.next() == LaneRecord.REQUEST
-                    && (machine.absences.hasFired(source, request.account)
-                            || missed.stream().anyMatch(stopgap -> stopgap.mayStop(request, wiring.venue())))) {
-                accounts.add(request.account);
+            if (records.next() == LaneRecord.REQUEST) {
+                long account = records.request.account;
+                int pair = records.request.pair;
+                if (machine.absences.hasFired(source, account)
+                        || missed.stream().anyMatch(stopgap -> stopgap.stopsAccount(account, wiring.venue()))) {
+                    accounts.add(account);
+                } else if (missed.stream().anyMatch(stopgap -> stopgap.stopsPair(pair))) {
+                    pairs.add(pair);
+                }
             }
         }
-        if (!accounts.isEmpty()) {
-            new SliceWriter(out).lateFor(List.copyOf(accounts));
+        if (!accounts.isEmpty() || !pairs.isEmpty()) {
+            new SliceWriter(out).lateFor(List.copyOf(accounts), List.copyOf(pairs));
         }
     }
 

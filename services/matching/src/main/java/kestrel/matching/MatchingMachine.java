@@ -236,7 +236,7 @@ public final class MatchingMachine implements DerivedMachine {
     /** Returns whether the request is done. */
     private boolean process(int index, boolean expiredLeft) {
         Request request = group[index];
-        matcher.setLate(slice.isLateFor(request.account));
+        matcher.setLate(slice.isLateFor(request.account, request.pair));
         if (cascade.isUnderWay()) {
             boolean hasHadEvents = cascade.followsRequest();
             if (!cascade.run() || hasHadEvents) {

@@ -1,5 +1,10 @@
 package kestrel.simulator;
 
+import kestrel.protocol.operate.SetFrozen;
+import kestrel.protocol.operate.IssueKey;
+import kestrel.protocol.Key;
+import java.util.function.LongPredicate;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -51,6 +56,8 @@ final class Evidence {
 
     /** The same for a halt of the whole venue. */
     private long haltingUntilNanos;
+
+    private final List<LongPredicate> stoppedAccounts = new ArrayList<>();
 
     private @Nullable AbsenceWatch absence;
     private boolean complete = true;
@@ -172,8 +179,16 @@ final class Evidence {
         return (partitions > 1 || world.rarePaths().containsKey(RarePath.LOG_FORKED))
                 && (sentNanos < Math.max(haltingUntilNanos, restrictedUntilNanos.getOrDefault(report.pair, 0L))
                         || lateness.followsFiring(report)
+                        || (wasStopped(report) && lateness.isSingledOut(report))
                         || ((!trueClocks || world.nanos() - sentNanos >= ClientRecorder.LATE_NANOS)
                                 && lateness.isOverASecond(report)));
+    }
+
+    /** Such a stop may have been made without partition 0, which can accept requests until it hears of it. */
+    private boolean wasStopped(Report report) {
+        return haltingUntilNanos != 0
+                || restrictedUntilNanos.containsKey(report.pair)
+                || stoppedAccounts.stream().anyMatch(isStopped -> isStopped.test(report.account));
     }
 
     private void noteRestriction(Operation operation, long untilNanos) {
@@ -188,6 +203,12 @@ final class Evidence {
 
     void operating(Operation operation) {
         noteRestriction(operation, Long.MAX_VALUE);
+        if (operation instanceof SetFrozen(long account, boolean frozen) && frozen) {
+            stoppedAccounts.add(each -> each == account);
+        } else if (operation instanceof IssueKey(Key key)) {
+            // The clerk revokes each key that it issues.
+            stoppedAccounts.add(each -> key.covers(each, each));
+        }
         if (complete) {
             recorder.operating(operation);
         }

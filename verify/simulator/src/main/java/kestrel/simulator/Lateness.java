@@ -56,7 +56,15 @@ final class Lateness {
         return sites.get().stream()
                 .filter(site -> site.services().contains(ServiceNames.ORDER))
                 .flatMap(site -> site.entries(ServiceNames.ORDER).stream().dropWhile(entry -> !strands(entry, report)))
-                .anyMatch(entry -> accepts(entry, report) && slice.isLateFor(report.account));
+                .anyMatch(entry -> accepts(entry, report) && slice.isLateFor(report.account, report.pair));
+    }
+
+    /** Whether the order log marked the request, though not its whole slice. */
+    boolean isSingledOut(Report report) {
+        return sites.get().stream()
+                .filter(site -> site.services().contains(ServiceNames.ORDER))
+                .flatMap(site -> site.entries(ServiceNames.ORDER).stream())
+                .anyMatch(entry -> accepts(entry, report) && slice.isLateFor(report.account, report.pair) && !slice.isLateFor(-1, -1));
     }
 
     private boolean strands(Program.Seen entry, Report report) {

@@ -3,7 +3,6 @@ package kestrel.protocol.operate;
 import kestrel.protocol.Decoder;
 import kestrel.protocol.Encoder;
 import kestrel.protocol.Key;
-import kestrel.protocol.Request;
 import kestrel.protocol.Venue;
 
 /**
@@ -28,16 +27,19 @@ public record Stopgap(long number, String keyId, long operationId, Operation ope
         return new Stopgap(given, keyId, operationId, operation);
     }
 
-    /** Whether a partition that had heard of it might have turned the request away. A request does not name its key. */
-    public boolean mayStop(Request request, Venue venue) {
+    public boolean stopsPair(int pair) {
+        return operation instanceof SetHalted || (operation instanceof SetPairState set && set.pair() == pair);
+    }
+
+    /** A request does not name its key, so a revocation counts for all of the key's accounts. */
+    public boolean stopsAccount(long account, Venue venue) {
         return switch (operation) {
-            case SetPairState set -> set.pair() == request.pair;
-            case SetFrozen set -> set.account() == request.account;
+            case SetFrozen set -> set.account() == account;
             case RevokeKey(String revoked) -> {
                 Key key = venue.key(revoked);
-                yield key != null && key.covers(request.account, request.account);
+                yield key != null && key.covers(account, account);
             }
-            default -> true;
+            default -> false;
         };
     }
 }

@@ -1,5 +1,6 @@
 package kestrel.replication;
 
+import java.util.List;
 import kestrel.log.Cursor;
 import org.jspecify.annotations.Nullable;
 
@@ -63,6 +64,16 @@ final class OrderProgress {
         awaitedStamp = firstStamp;
         isCatchingUp = handover != null;
         giveUpAtNanos = nowNanos + CATCH_UP_NANOS;
+    }
+
+    boolean isAnyPartitionAway() {
+        List<Long> awayMillis = watch.receipt().awayMillis();
+        for (int partition = 0; partition < awayMillis.size(); partition++) {
+            if (awayMillis.get(partition) > 0) {
+                return true;
+            }
+        }
+        return false;
     }
 
     boolean isCatchingUp() {

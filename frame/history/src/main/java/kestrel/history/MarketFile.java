@@ -1,5 +1,6 @@
 package kestrel.history;
 
+import java.io.UncheckedIOException;
 import java.util.Arrays;
 import java.util.List;
 import kestrel.log.Folder;
@@ -164,11 +165,12 @@ final class MarketFile implements MarketPart, AutoCloseable {
     }
 
     private DiskFile open() {
-        if (file == null && !folder.disk().exists(span.path(folder))) {
-            throw new Damaged(span);
+        try {
+            file = file != null ? file : folder.disk().open(span.path(folder));
+            return file;
+        } catch (UncheckedIOException e) {
+            throw folder.disk().exists(span.path(folder)) ? e : new Damaged(span);
         }
-        file = file != null ? file : folder.disk().open(span.path(folder));
-        return file;
     }
 
     private static int checksum(byte[] bytes, int from, int length, Span span) {

@@ -10,6 +10,7 @@ import java.util.Map;
 import kestrel.log.EndNotices;
 import kestrel.pipeline.mesh.MemberAddresses;
 import kestrel.protocol.History;
+import kestrel.protocol.Rulebook;
 import kestrel.protocol.Sites;
 import kestrel.replication.watch.ArchiveMark;
 import kestrel.replication.watch.ArchiveMark.Finding;
@@ -26,7 +27,7 @@ class MarkKeeperTest {
     @BeforeEach
     void createVenueOfTheLastRelease() throws IOException {
         ClusterFolder.create(files.resolve("venue"), new ClusterPlan(Layout.SMALL), ArchiveOwnerTest.LISTING);
-        setVersion(FolderVersion.CURRENT, FolderVersion.CURRENT - 1);
+        setVersion(FolderVersion.CURRENT, FolderVersion.of(Rulebook.V0_6_0));
         useStorage("first");
     }
 
@@ -38,7 +39,7 @@ class MarkKeeperTest {
         assertThat(keep(true)).isEqualTo(Finding.NOTHING);
         assertThat(marksIn("first")).map(WatchMark::member).containsExactly("funds-0");
 
-        setVersion(FolderVersion.CURRENT - 1, FolderVersion.CURRENT);
+        setVersion(FolderVersion.of(Rulebook.V0_6_0), FolderVersion.of(Rulebook.V0_7));
         assertThat(keep(true)).isEqualTo(Finding.NOTHING);
         assertThat(marksIn("first")).isEmpty();
     }

@@ -46,6 +46,11 @@ final class MarketIndex {
         return view;
     }
 
+    /** Whether each read is mostly a wait. */
+    boolean isRemote() {
+        return folder.disk().readsAtOnce() > 1;
+    }
+
     MarketFile open(Span span) {
         return new MarketFile(folder, span);
     }

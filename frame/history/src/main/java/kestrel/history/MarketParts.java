@@ -28,7 +28,7 @@ final class MarketParts {
     private static final int KEPT_CORRECTIONS = 256;
 
     /** The reversals of a part only ever grow in number. */
-    private record Corrected(MarketPart leaf, int pair, Series series, int reversals) {}
+    private record Corrected(MarketPart part, int pair, Series series, int reversals) {}
 
     private final MarketIndex index;
     private final LinkedHashMap<Span.Name, MarketFile> files = new LinkedHashMap<>(16, 0.75f, true);
@@ -75,6 +75,14 @@ final class MarketParts {
     /** The numbers of a listing's reversed trades. */
     NavigableSet<Long> reversed(int pair) {
         return reversed.getOrDefault(pair, Collections.emptyNavigableSet());
+    }
+
+    /** As {@link MarketPart#candles}. A page may need those of dozens of files, which a bucket would take seconds to give again. */
+    @Nullable
+    List<Candle> candles(MarketPart part, int pair, Series series) {
+        return index.isRemote() && !part.equals(tail)
+                ? corrections.computeIfAbsent(new Corrected(part, pair, series, 0), _ -> part.candles(pair, series))
+                : part.candles(pair, series);
     }
 
     /** For a part with no children. A busy pair's trades take milliseconds to go through, and a reversal stays for good. */

@@ -146,7 +146,7 @@ final class MarketSearch {
     /** Null if they must come from the part's children. */
     private @Nullable List<Candle> candlesOf(MarketPart part, PairSummary summary, Series series) {
         Set<Long> leftOut = reversedIn(summary);
-        List<Candle> kept = leftOut.isEmpty() ? part.candles(pair, series) : null;
+        List<Candle> kept = leftOut.isEmpty() ? parts.candles(part, pair, series) : null;
         return kept == null && part.isLeaf() ? parts.candlesWithout(part, pair, series, leftOut) : kept;
     }
 

@@ -41,7 +41,8 @@ final class Merger {
      */
     void mergeRows(Drafts drafts, String path, Function<Consumer<Row>, Encoder> reader) {
         drafts.requireRoom(0);
-        RowSorter rows = sorter = sorter != null ? sorter : new RowSorter(rowsInMemory);
+        sorter = sorter != null ? sorter : new RowSorter(rowsInMemory);
+        RowSorter rows = sorter;
         rows.clear();
         List<String> runs = new ArrayList<>();
         try {

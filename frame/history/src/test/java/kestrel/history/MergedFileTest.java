@@ -99,7 +99,7 @@ class MergedFileTest {
                         .withId(random.nextLong());
             default ->
                 new Row()
-                        .key(Row.Kind.SUM, random.nextInt(5000), random.nextInt(4) * 200)
+                        .key(Row.Kind.SUM, random.nextInt(5000), random.nextInt(4) * 200L)
                         .withSum(random.nextInt());
         };
         row.parts = row.kind == Row.Kind.SUM ? 0 : 1 << random.nextInt(Span.FAN_OUT);

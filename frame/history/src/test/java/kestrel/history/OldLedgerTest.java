@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import kestrel.log.Archive;
 import kestrel.log.Cursor;
 import kestrel.log.Folder;
 import kestrel.log.Log;
@@ -73,6 +74,35 @@ class OldLedgerTest {
         int waits = disk.waitsOf(() -> assertThat(fills(NOW_AND_THEN)).hasSize(100));
 
         assertThat(waits).isLessThan(20);
+    }
+
+    @Test
+    void candlesAroundAReversalAreReadFromABucketOnlyOnce() {
+        growTo(63);
+        disk.readsAtOnce = 32;
+        MarketParts parts = new MarketParts(market);
+        parts.catchUp(market.view(), files());
+        Runnable candles = () -> {
+            MarketQuery query = MarketQuery.candles(List.of(0), 60_000_000, MarketQuery.LATEST, Long.MAX_VALUE, 10);
+            MarketPage page = MarketSearch.run(query, parts, Stamp.at(trade.tradeSeq));
+            assertThat(page.listings().getFirst().candles().getFirst().trades).isEqualTo(trade.tradeSeq - 1);
+            parts.rest();
+        };
+
+        assertThat(disk.requestsOf(candles)).isPositive();
+        assertThat(disk.requestsOf(candles)).isZero();
+    }
+
+    @Test
+    void anArchiveThatHasGrownSinceItsListingIsNotFollowedFileByFile() {
+        write(510);
+        Archive archive = new Archive(new Folder(disk, "ledger", 7), "twin");
+        assertThat(archive.recentSegments().starts()).hasSizeGreaterThan(1000);
+        write(700);
+
+        int requests = disk.requestsOf(() -> assertThat(archive.recentSegments().starts()).isEqualTo(segments.starts()));
+
+        assertThat(requests).isLessThan(20);
     }
 
     @Test
@@ -227,6 +257,7 @@ class OldLedgerTest {
             long seq = ++trade.tradeSeq;
             trade.quote = 1;
             trade.price = 1;
+            trade.quantity = 1;
             trade.pairSeq = seq;
             trade.makerAccount = seq == 1 ? QUIET : BUSY;
             trade.takerAccount = seq % 101 == 0 ? NOW_AND_THEN : 2;

@@ -141,7 +141,7 @@ class OldRecordTest {
     }
 
     private long anyAccount() {
-        return random.nextBoolean() ? BUSY : 2 + random.nextInt(1 + random.nextInt(600));
+        return random.nextBoolean() ? BUSY : 2L + random.nextInt(1 + random.nextInt(600));
     }
 
     private void requireRightAnswers() {

@@ -26,12 +26,14 @@ public final class Archive {
     /** A listing is used once more for each so many files, which keeps its cost to a millisecond or two a use. */
     private static final int FILES_PER_USE = 1000;
 
+    private static final int LEAST_FOLLOWED = 4;
+
     private final Folder folder;
     private final String processName;
     private final boolean takesOpenSegments;
     // Several workers use these, and none should wait for another's listing.
     private volatile @Nullable Segments listed;
-    private volatile boolean isLong;
+    private volatile int thousands;
     private final AtomicInteger usesLeft = new AtomicInteger();
 
     /** For sealed segments, each of which appears whole. */
@@ -91,18 +93,16 @@ public final class Archive {
         if (known == null || usesLeft.getAndDecrement() <= 0) {
             return list();
         }
-        known.followEnd();
-        return known;
+        return followed(known);
     }
 
     /** The same for a reader that must not wait for a long archive's listing. It asks for {@link #segments} when a read fails. */
     public Segments recentSegments() {
         Segments known = listed;
-        if (known == null || !isLong) {
+        if (known == null || thousands == 0) {
             return list();
         }
-        known.followEnd();
-        return known;
+        return followed(known);
     }
 
     /** The same, from a full listing, which is slow. Nothing counts as missing until this lacks it too. */
@@ -111,12 +111,16 @@ public final class Archive {
         return list();
     }
 
+    /** Each new file takes a bucket two requests to find, as many as a listing takes for thousands. */
+    private Segments followed(Segments known) {
+        return known.followEnd(LEAST_FOLLOWED + thousands) ? known : list();
+    }
+
     private Segments list() {
         Segments found = new Segments(folder);
         listed = found;
-        int uses = found.starts().size() / FILES_PER_USE;
-        usesLeft.set(uses);
-        isLong = uses > 0;
+        thousands = found.starts().size() / FILES_PER_USE;
+        usesLeft.set(thousands);
         return found;
     }
 

@@ -37,13 +37,18 @@ public final class Segments {
         return Collections.unmodifiableNavigableSet(starts);
     }
 
-    /** Learns of the files that another has begun, each where the last ended. */
-    void followEnd() {
+    /** Learns of the files that another has begun, each where the last ended. Returns false if there are more than so many. */
+    boolean followEnd(int most) {
+        int found = 0;
         for (long end = fileEnd(Long.MAX_VALUE);
                 !starts.contains(end) && folder.disk().exists(path(end));
                 end = fileEnd(Long.MAX_VALUE)) {
+            if (found++ == most) {
+                return false;
+            }
             starts.add(end);
         }
+        return true;
     }
 
     public String path(long start) {

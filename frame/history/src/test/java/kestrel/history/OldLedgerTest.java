@@ -100,7 +100,8 @@ class OldLedgerTest {
         assertThat(archive.recentSegments().starts()).hasSizeGreaterThan(1000);
         write(700);
 
-        int requests = disk.requestsOf(() -> assertThat(archive.recentSegments().starts()).isEqualTo(segments.starts()));
+        int requests = disk.requestsOf(
+                () -> assertThat(archive.recentSegments().starts()).isEqualTo(segments.starts()));
 
         assertThat(requests).isLessThan(20);
     }

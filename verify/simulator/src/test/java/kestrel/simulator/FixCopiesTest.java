@@ -22,7 +22,12 @@ class FixCopiesTest extends FixScene {
         ann.send(buy("before", 1, 1, 10)).expect("150=0");
         // A new order can wait for the session's store to be confirmed, which the cut would prevent.
         run(50);
-        loseAnswersTo(() -> ann.send(massCancel("m")).send(buy("after", 2, 1, 10)));
+        loseAnswersTo(() -> {
+            ann.send(massCancel("m"));
+            // So would it if it came just after the mass cancel's block was sealed, too soon for a block of its own.
+            run(1);
+            ann.send(buy("after", 2, 1, 10));
+        });
         assertThat(labelsOf(2)).containsExactly("after");
         ann.logOn(1, "").sync();
         assertThat(labelsOf(1)).isEmpty();

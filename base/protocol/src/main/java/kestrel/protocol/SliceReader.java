@@ -85,7 +85,9 @@ public final class SliceReader {
 
     /** See {@link SliceWriter#late} and {@link SliceWriter#lateFor}. */
     public boolean isLateFor(long account, int pair) {
-        return late || (!lateAccounts.isEmpty() && Collections.binarySearch(lateAccounts, account) >= 0) || (!latePairs.isEmpty() && Collections.binarySearch(latePairs, pair) >= 0);
+        return late
+                || (!lateAccounts.isEmpty() && Collections.binarySearch(lateAccounts, account) >= 0)
+                || (!latePairs.isEmpty() && Collections.binarySearch(latePairs, pair) >= 0);
     }
 
     public boolean hasNext() {

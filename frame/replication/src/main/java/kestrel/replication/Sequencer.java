@@ -314,7 +314,8 @@ final class Sequencer implements LogAuthor, QuotaScheduler.Rounds {
             passStamp(feedback.waitingStamp());
         }
         if (!filling.inputs.isEmpty() || (running.isEmpty() ? nowNanos >= workAt : nowNanos >= sealAt())) {
-            // A partition that stands in has the shards end the absent one's expired orders, which must begin within 20 ms.
+            // A partition that stands in has the shards end the absent one's expired orders, which must begin within 20
+            // ms.
             workAt = nowNanos + (order.isAnyPartitionAway() ? WORK_NANOS / 2 : WORK_NANOS);
             sendOff(true, nowNanos);
         }

@@ -64,7 +64,9 @@ final class Lateness {
         return sites.get().stream()
                 .filter(site -> site.services().contains(ServiceNames.ORDER))
                 .flatMap(site -> site.entries(ServiceNames.ORDER).stream())
-                .anyMatch(entry -> accepts(entry, report) && slice.isLateFor(report.account, report.pair) && !slice.isLateFor(-1, -1));
+                .anyMatch(entry -> accepts(entry, report)
+                        && slice.isLateFor(report.account, report.pair)
+                        && !slice.isLateFor(-1, -1));
     }
 
     private boolean strands(Program.Seen entry, Report report) {

@@ -24,6 +24,9 @@ Why Kestrel is as it is: each problem, the options tried, and the wrong guesses.
 | [Crowds](crowds.md) | How does a gateway take in thousands of clients at once, and hand them over? |
 | [A crowd's collapse](crowd-collapse.md) | Why did thousands of TLS connections never get back in, and what lets them? |
 | [Dedicated gateways](dedicated-gateways.md) | How can a client list every gateway without making each read every partition? |
+| [Expiry at the fill](expiry-at-the-fill.md) | Where can no order type pass the check by? |
+| [An absent partition's timers](absent-timers.md), [standing in for it](standing-in-for-a-partition.md) | Who knows that a timer has fired, and who keeps its limits and expiries? |
+| [A key's share of a cascade](shares-of-a-cascade.md) | How do one key's stops not hold up a shard? |
 | [Overload](overload.md) | Who waits when too much arrives? |
 | [Stalls and crashes](stalls-and-crashes.md) | Why were ordinary orders paced, and what do requests wait behind in a crash? |
 | [A crash, wave by wave](crash-waves.md) | Why was the first wave the worst, and what limits the others? |
@@ -75,6 +78,10 @@ Why Kestrel is as it is: each problem, the options tried, and the wrong guesses.
 |---|---|
 | [Operators' actions](operators-and-history.md) | How are they logged, and the ledger searched? |
 | [The payout log](payout-log.md), and before it [fencing an old history](fencing-an-old-history.md) | What stops the old cluster after a restore, and keeps its payouts? |
+| [Mending the payout log](mending-the-payout-log.md) | How does a venue notice that its witness has lost a record, and put it back? |
+| [Stopping without partition 0](stopping-without-partition-0.md) | Who takes a halt, a freeze or a revocation while the partition that decides them is away? |
+| [Backups without logs](backups-without-logs.md) | How does a backup cost what the state does, whatever the rate or lag? |
+| [A merged index](merged-index.md) | How does a read stay short as the ledger ages? |
 | [Changing a cluster](changing-a-cluster.md) | How does a running cluster grow, or get rescued? |
 | [A partition without a stop](live-split.md), [a hot pair](hot-pair.md) | How is room made while trading goes on? |
 | [A restore without a partition](restore-without-a-partition.md) | Where does a lost partition's tail come from? |

@@ -141,7 +141,7 @@ public final class ResultWriter {
         change.write(LaneRecord.LADDER.start(out));
     }
 
-    /** @param number see {@link LaneRecord#NUMBERED_LIMIT}. Zero for a trip, and under the rules before 0.8 */
+    /** The number is that of a {@link LaneRecord#NUMBERED_LIMIT}. It is zero for a trip, and under the rules before 0.8. */
     public void answer(ValueLimit limit, long number) {
         limit.write(
                 number == 0

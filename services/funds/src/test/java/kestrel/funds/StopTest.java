@@ -71,7 +71,7 @@ class StopTest extends Story {
     @Test
     void aKeysStopsRestOnceTheyHaveUsedItsShareAndAnothersDoNot() {
         int bids = 2000;
-        transfer("yet more", new Row(ANN, USD, 10 * bids), new Row(BOB, BTC, 10_000_000), new Row(3, BTC, bids));
+        transfer("yet more", new Row(ANN, USD, 10L * bids), new Row(BOB, BTC, 10_000_000), new Row(3, BTC, bids));
         for (int id = 1; id <= bids; id++) {
             client.send(buy(id, BTC_USD, 2, 1));
         }

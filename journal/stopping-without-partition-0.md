@@ -25,15 +25,16 @@ What is needed is less than a second decider. An action that only stops somethin
 - **It ends by number.** Dropping a stopgap once a version shows its effect goes wrong, since a partition may skip the version between a halt and an opening. The numbers are the order log's stamps, and not a count, which a restore could take back.
 - **At a return.** A new leader takes no request until it has a receipt and the latest version. A leader that was only cut off has accepted orders already, so the order log marks those that a stopgap may concern, and they end as `stale`.
   At first the mark named only accounts, so a halt of one pair also ended the same account's order on another. The simulator found that, and the mark now names pairs too.
-- **Once.** It carries the action's id, so partition 0 does not repeat one that it had decided before it went. The order log drops a proposal that comes when partition 0 is present. That also keeps a firm from passing its pace of freezes.
+- **Once.** It carries the action's id, so partition 0 does not repeat one that it has decided and that still holds. One that has been lifted since is [made again](bugs/stopgap-did-not-hold.md), since it has been confirmed again. The order log drops a proposal that comes when partition 0 is present. That also keeps a firm from passing its pace of freezes.
 - **Against late lifts.** An `open` may have waited out the absence in a socket. Partition 0 puts off any action that was sent under a version from before the stopgap, so only a client that is still there repeats it.
 
 A halt and a revocation now also return without any other absent partition, which takes the latest version before any request.
 
 ## What it does not do
 
-- Shards and the ledger hear of it only from partition 0. Nothing can trade meanwhile, but market data and notices lag, and `operations` has the time of the return. The order log has the true time.
+- The order log tells the shards of a halt, but the ledger hears of a stopgap only from partition 0. So market data and notices lag, and `operations` has the time of the return. The order log has the true time.
 - A leader of partition 0 that is cut from the operator's gateway and the order log, and from nothing else, can apply a withdrawal until it notices, which takes two failure timeouts. It confirms that only once the cut has healed.
+- If partition 0 had committed a change of a pair that the order log lacked, the shard has that pair's earlier state again from that batch until partition 0 decides the halt.
 - If two operators revoke each other, both keys are out until partition 0 is back, and it then keeps the last one.
 - It needs the rules of 0.8.
 

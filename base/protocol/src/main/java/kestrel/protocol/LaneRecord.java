@@ -44,7 +44,9 @@ public enum LaneRecord {
      */
     NUMBERED_LIMIT,
     /** In a shard's log: a pair has triggered stops that rest, and the time at which it wants a {@link Prompt}. It is given as a {@link #PROMPT}. */
-    STOPS_REST;
+    STOPS_REST,
+    /** In a slice, from the order log: a stopgap that halts one pair or all, which partition 0 has yet to tell the shards of. */
+    STOPGAP;
 
     static final int ESCAPE = 7 << 5;
 
@@ -54,7 +56,7 @@ public enum LaneRecord {
     /** For a record of a slice: whether its partition counts on a result. */
     public boolean isAwaited() {
         return switch (this) {
-            case RESUME, STRANDED, END_PAUSE, END_EXPIRED, NUMBERED_LIMIT -> false;
+            case RESUME, STRANDED, END_PAUSE, END_EXPIRED, NUMBERED_LIMIT, STOPGAP -> false;
             default -> true;
         };
     }

@@ -1,5 +1,6 @@
 package kestrel.protocol;
 
+import kestrel.protocol.operate.Stopgap;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
@@ -22,6 +23,7 @@ public final class SliceReader {
     private @Nullable Pair pair;
     private @Nullable Operated operated;
     private @Nullable Prompt prompt;
+    private @Nullable Stopgap stopgap;
     private @Nullable ValueLimit valueLimit;
     private List<Long> stranded = List.of();
     private boolean late;
@@ -125,6 +127,7 @@ public final class SliceReader {
                 limitNumber = in.varint();
                 valueLimit = ValueLimit.read(in);
             }
+            case STOPGAP -> stopgap = Stopgap.read(in);
             case STRANDED -> stranded = in.list(Decoder::varint);
             case PROMPT -> prompt = Prompt.read(in);
             case END_PAUSE -> prompt = new Prompt(in.count(), false, 0);
@@ -161,6 +164,10 @@ public final class SliceReader {
 
     public List<Long> stranded() {
         return stranded;
+    }
+
+    public Stopgap stopgap() {
+        return Objects.requireNonNull(stopgap);
     }
 
     public Prompt prompt() {

@@ -1,5 +1,6 @@
 package kestrel.protocol;
 
+import kestrel.protocol.operate.Stopgap;
 import java.util.List;
 import kestrel.protocol.operate.Operated;
 
@@ -59,6 +60,10 @@ public final class SliceWriter {
 
     public void stranded(List<Long> accounts) {
         LaneRecord.STRANDED.start(output()).list(accounts, (account, to) -> to.varint(account));
+    }
+
+    public void stopgap(Stopgap stopgap) {
+        stopgap.write(LaneRecord.STOPGAP.start(output()));
     }
 
     public void request(Request request) {

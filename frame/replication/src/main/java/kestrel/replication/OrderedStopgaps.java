@@ -40,7 +40,7 @@ final class OrderedStopgaps {
     }
 
     /**
-     * Several partitions may propose the same. Each does so before it has heard, and so while that is still kept.
+     * Several partitions may propose the same. Once partition 0 has decided it, the same again is a new one.
      *
      * @param stamp the least number. So numbers also rise through a restore, which may drop stopgaps that a partition has heard of
      * @param isFirstAway otherwise it is dropped, since partition 0 may have decided the action, and lifted it again
@@ -49,7 +49,7 @@ final class OrderedStopgaps {
         boolean isNew = proposed.number() == Stopgap.UNNUMBERED;
         if (isNew
                 && (!isFirstAway
-                        || kept.stream()
+                        || unheardBy(0).stream()
                                 .anyMatch(each ->
                                         each.numbered(Stopgap.UNNUMBERED).equals(proposed)))) {
             return;

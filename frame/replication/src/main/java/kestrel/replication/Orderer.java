@@ -99,6 +99,9 @@ final class Orderer implements LogAuthor {
     private long orderAt;
     private long receiptsAt;
     private Wiring wiring;
+    /** The number of the last stopgap that this leader has passed on to the shards. */
+    private long shardsToldUpTo;
+
     private long steppedAt;
     private long notedMicros;
     private long notedAtNanos;
@@ -285,6 +288,7 @@ final class Orderer implements LogAuthor {
 
     private void order(int source) {
         long micros = Stamp.micros(sources.get(source).stamp());
+        tellShardsOfStopgaps(micros, source);
         inherited.clear(source);
         for (int other = 0; other < machine.sources(); other++) {
             if (inherited.get(other)) {
@@ -327,6 +331,22 @@ final class Orderer implements LogAuthor {
         append(isOverdue ? micros + LATE_MICROS + 1 : micros, source);
         if (!isAway) {
             noteTime();
+        }
+    }
+
+    /**
+     * A shard ends a breaker's pause by the clock, at any request, unless it knows that the pair is halted. This goes ahead of every
+     * batch, and so of the one in which partition 0 decides the stopgap. A new leader repeats it.
+     */
+    private void tellShardsOfStopgaps(long micros, int source) {
+        for (Stopgap stopgap : machine.stopgaps.unheardBy(0)) {
+            if (stopgap.number() > shardsToldUpTo && stopgap.stopsAnyPair()) {
+                for (int shard = 0; shard < wiring.shards(); shard++) {
+                    new SliceWriter(entry.slice(shard)).stopgap(stopgap);
+                }
+                append(micros, source);
+            }
+            shardsToldUpTo = Math.max(shardsToldUpTo, stopgap.number());
         }
     }
 

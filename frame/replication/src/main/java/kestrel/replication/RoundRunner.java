@@ -105,9 +105,10 @@ final class RoundRunner implements LeaderContext {
         if (round.witnessReport != null) {
             leadership.onWitness(round.witnessReport);
         }
-        boolean isNews = round.receipt != null && round.receipt.stamp() != receiptStamp;
+        long heardStamp = round.receipt == null ? receiptStamp : round.receipt.stamp();
+        boolean isNews = heardStamp != receiptStamp;
         if (isNews) {
-            receiptStamp = round.receipt.stamp();
+            receiptStamp = heardStamp;
             // Ahead of the requests, which its fences may stop.
             answerAbsence(round.absence);
         }

@@ -130,7 +130,8 @@ public final class FileDump {
                         case END_EXPIRED -> "end expired orders";
                         case VALUE_LIMIT, NUMBERED_LIMIT -> slice.valueLimit();
                         case PROMPT -> slice.prompt();
-                        case STRANDED -> "stranded " + slice.stranded();
+                        case STOPGAP -> "stopgap " + slice.stopgap().operation();
+ case STRANDED -> "stranded " + slice.stranded();
                         default -> slice.pair();
                     });
         }

@@ -423,6 +423,7 @@ public final class MatchingMachine implements DerivedMachine {
             case END_PAUSE -> {
                 return !budget.isSpent() && auctions.take(slice.prompt());
             }
+            case STOPGAP -> pairs.all().forEach(pair -> pairs.list(slice.stopgap().applyTo(pair)));
             case STRANDED -> {
                 return stranded.end(slice.stranded());
             }

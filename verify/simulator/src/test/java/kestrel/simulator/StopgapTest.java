@@ -3,6 +3,9 @@ package kestrel.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import kestrel.protocol.operate.SetProtection;
+import kestrel.protocol.Protection;
+import kestrel.protocol.Breaker;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -161,6 +164,46 @@ class StopgapTest extends FixScene {
 
         assertThat(members(0)).anyMatch(Machine::leads);
         assertThat(buys(3)).isFalse();
+    }
+
+    @Test
+    void aPairThatIsHaltedInABreakersPauseUncrossesOnlyOnceItIsOpened() {
+        operate(new SetProtection(0, Protection.NONE.with(new Breaker(1000, 60_000, 4000))));
+        assertThat(buys(4)).isTrue();
+        fromDesk(new Request().limit(7, 1, 0, Side.BUY, TimeInForce.GTC, 5, 1));
+        fromDesk(new Request().limit(7, 2, 0, Side.BUY, TimeInForce.GTC, 1, 1));
+        fromDesk(new Request().limit(5, 2, 0, Side.SELL, TimeInForce.GTC, 5, 1));
+        long before = unitsOf(5);
+        lose(0);
+        operate(new SetHalted(true));
+
+        run(2000);
+        fromDesk(new Request().cancel(7, 3, 0, 2));
+        await(cluster::isLive);
+        run(1000);
+
+        assertThat(unitsOf(5)).isEqualTo(before);
+        operate(new SetHalted(false));
+        run(100);
+        assertThat(unitsOf(5)).isEqualTo(before - 1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aFreezeUnderTheIdOfOneThatHasBeenLiftedHolds(boolean wasStopgap) {
+        if (wasStopgap) {
+            lose(0);
+        }
+        ask(client -> client.operate(77, new SetFrozen(4, true)));
+        await(cluster::isLive);
+        operate(new SetFrozen(4, false));
+        lose(0);
+
+        ask(client -> client.operate(77, new SetFrozen(4, true)));
+
+        assertThat(buys(4)).isFalse();
+        await(cluster::isLive);
+        assertThat(buys(4)).isFalse();
     }
 
     @Test

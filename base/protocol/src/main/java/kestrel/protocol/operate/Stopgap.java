@@ -1,5 +1,7 @@
 package kestrel.protocol.operate;
 
+import kestrel.protocol.PairState;
+import kestrel.protocol.Pair;
 import kestrel.protocol.Decoder;
 import kestrel.protocol.Encoder;
 import kestrel.protocol.Key;
@@ -29,6 +31,17 @@ public record Stopgap(long number, String keyId, long operationId, Operation ope
 
     public boolean stopsPair(int pair) {
         return operation instanceof SetHalted || (operation instanceof SetPairState set && set.pair() == pair);
+    }
+
+    public boolean stopsAnyPair() {
+        return operation instanceof SetHalted || operation instanceof SetPairState;
+    }
+
+    /** The pair as partition 0 will announce it. */
+    public Pair applyTo(Pair pair) {
+        return !stopsPair(pair.id()) || pair.state().hasEnded()
+                ? pair
+                : pair.withState(operation instanceof SetPairState set ? set.state() : PairState.HALTED);
     }
 
     /** A request does not name its key, so a revocation counts for all of the key's accounts. */

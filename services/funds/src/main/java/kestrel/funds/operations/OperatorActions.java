@@ -119,6 +119,9 @@ public final class OperatorActions {
             outbox.fail(caller, call.callId(), Reason.FORBIDDEN);
             return true;
         }
+        if (state.partition != 0) {
+            return answerAsStopgap(caller, key, call, venue);
+        }
         long version = state.decisions.find(sender.keyTag(), call.operationId());
         String why = version == Reply.Decided.DECLINED
                 ? reversals
@@ -129,7 +132,6 @@ public final class OperatorActions {
         if (version == Decisions.UNDECIDED) {
             try {
                 version = switch (call.operation()) {
-                    case Operation _ when state.partition != 0 -> propose(key, call, venue);
                     // It may have waited out the absence in a socket, and would undo a later stop. A client that still
                     // wants it repeats it.
                     case Operation late
@@ -158,32 +160,27 @@ public final class OperatorActions {
             // id.
             freezeOrder.onDecided(asked(sender, call, set), version != Reply.Decided.DECLINED);
         }
+        reply(caller, call, version, why);
+        return true;
+    }
+
+    private void reply(Caller caller, Call.Operate call, long version, String why) {
         Reply decided = new Reply.Decided(call.callId(), version, why);
         if (mustOutlastSite(call.operation().kind())) {
             outbox.replyLasting(caller, decided);
         } else {
             outbox.reply(caller, decided);
         }
-        return true;
     }
 
-    /** Partition 0 decides it, and the others obey it until they have that version. Each then answers its copies. */
+    /** Partition 0 decides it, and the others obey it until they have that version. */
     public void onStopgap(Stopgap stopgap) {
         Venue venue = Objects.requireNonNull(state.venue());
-        long keyTag = Envelope.keyTagOf(stopgap.keyId());
-        long decided = state.decisions.find(keyTag, stopgap.operationId());
         if (state.partition != 0) {
             proposals.onHeard(stopgap);
             configure.accept(Stopgaps.apply(List.of(stopgap), venue));
         } else if (stopgap.number() > venue.stopgaps().decidedUpTo()) {
-            // If it has been carried out before the absence, it may have been lifted since.
-            adopt(stopgap, decided != Decisions.UNDECIDED && decided != Reply.Decided.DECLINED, venue);
-        }
-        if (decided == Decisions.UNDECIDED) {
-            recorder.decide(
-                    keyTag,
-                    stopgap.operationId(),
-                    Objects.requireNonNull(state.venue()).version());
+            adopt(stopgap, venue);
         }
         context.requestSeal();
     }
@@ -200,25 +197,42 @@ public final class OperatorActions {
         }
     }
 
-    private long propose(Key key, Call.Operate call, Venue venue) {
-        proposals.propose(key, call, venue);
-        return Decisions.UNDECIDED;
+    /** Only a stopgap that is pending is sure to hold. An earlier one under the same id may have been lifted, so it is made again. */
+    private boolean answerAsStopgap(Caller caller, Key key, Call.Operate call, Venue venue) {
+        Stopgap asked = new Stopgap(Stopgap.UNNUMBERED, key.id(), call.operationId(), call.operation());
+        if (venue.stopgaps().pending().stream().anyMatch(each -> each.numbered(Stopgap.UNNUMBERED).equals(asked))) {
+            reply(caller, call, venue.version(), "");
+            return true;
+        }
+        try {
+            proposals.propose(key, asked, venue);
+        } catch (Declined declined) {
+            outbox.reply(caller, new Reply.Decided(call.callId(), Reply.Decided.DECLINED, String.valueOf(declined.getMessage())));
+            return true;
+        }
+        outbox.fail(caller, call.callId(), Reason.RESULTS_PENDING);
+        return false;
     }
 
-    /** It has been confirmed, so it holds whatever has become of its key, and whatever that key's limits are. */
-    private void adopt(Stopgap stopgap, boolean isCarriedOut, Venue venue) {
+    /** It has been confirmed, so it holds whatever has become of its key or its limits, and even if its id was decided before. */
+    private void adopt(Stopgap stopgap, Venue venue) {
         Operation operation = stopgap.operation();
+        long keyTag = Envelope.keyTagOf(stopgap.keyId());
+        boolean isNew = state.decisions.find(keyTag, stopgap.operationId()) == Decisions.UNDECIDED;
         Venue noted = venue.withStopgaps(new Stopgaps(stopgap.number(), List.of()));
-        Optional<Venue> next = isCarriedOut ? Optional.empty() : resultOf(operation, noted);
+        Optional<Venue> next = resultOf(operation, noted).filter(result -> isNew || !result.equals(noted));
         Key key = venue.key(stopgap.keyId());
         if (next.isPresent()) {
             stoppedIn = enact(key == null || key.revoked() ? "" : key.id(), operation, next.get(), venue);
         } else {
             configure.accept(noted.nextVersion());
         }
+        if (isNew) {
+            recorder.decide(keyTag, stopgap.operationId(), venue.version() + 1);
+        }
         if (operation instanceof SetFrozen(long account, boolean _)) {
             freezeOrder.onDecided(
-                    new FreezeOrder.Asked(Envelope.keyTagOf(stopgap.keyId()), stopgap.operationId(), account, true),
+                    new FreezeOrder.Asked(keyTag, stopgap.operationId(), account, true),
                     true);
         }
     }

@@ -6,7 +6,6 @@ import java.util.Set;
 import java.util.stream.Stream;
 import kestrel.protocol.Key;
 import kestrel.protocol.Venue;
-import kestrel.protocol.funds.Call;
 import kestrel.protocol.operate.Declined;
 import kestrel.protocol.operate.Stopgap;
 import kestrel.state.LeaderContext;
@@ -27,15 +26,14 @@ final class StopgapProposals {
     }
 
     /** Does nothing unless partition 0 is away, so that no key can get round its limits. Throws {@link Declined}. */
-    void propose(Key key, Call.Operate call, Venue venue) {
-        Stopgap stopgap = new Stopgap(Stopgap.UNNUMBERED, key.id(), call.operationId(), call.operation());
+    void propose(Key key, Stopgap stopgap, Venue venue) {
         if (!context.isFirstPartitionAway()) {
             // The order log has dropped any that it had not numbered.
             proposed.clear();
             return;
         }
         proposed.remove(stopgap);
-        var _ = call.operation().applyTo(venue);
+        var _ = stopgap.operation().applyTo(venue);
         List<Stopgap> waiting = Stream.concat(venue.stopgaps().pending().stream(), proposed.stream())
                 .toList();
         long own =

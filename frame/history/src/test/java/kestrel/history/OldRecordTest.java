@@ -208,7 +208,7 @@ class OldRecordTest {
 
     private void write(int segments, LongUnaryOperator accountOf) {
         while (log.end() < (long) segments * SEGMENT_BYTES + 100) {
-            long order = owners.size() + 1;
+            long order = owners.size() + 1L;
             owners.add(accountOf.applyAsLong(order));
             Encoder entry = new Encoder();
             ResultWriter out = new ResultWriter().wrap(entry);

@@ -30,8 +30,8 @@ Accounts with no limit cost one look-up for each level fill. A limit that was se
 ## Expiry
 
 Only the shard and the absent partition know when an order is due, and neither a shard nor the order log has a clock. So while the order log counts any partition as away, the first that is present
-sends every live shard a record of two bytes each 10 ms, at which it ends up to 1,024 orders that are due. A shard with none due writes nothing.
+sends every live shard a record of two bytes every 5 to 10 ms, at which it ends up to 1,024 orders that are due. A shard with none due writes nothing.
 
 To have shards announce their next deadline would save those batches, but would cost a record whenever the earliest changes, also with no absence.
 
-**Cost.** A hundred small batches a second during an absence. An expiry in its first second is late, as it is in a failover.
+**Cost.** Up to 200 small batches a second during an absence. An expiry in its first second is late, as it is in a failover.

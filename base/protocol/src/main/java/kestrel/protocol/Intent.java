@@ -16,6 +16,8 @@ public enum Intent {
     REMOVES;
 
     /**
+     * Works it out from the request and its target.
+     *
      * @param targetWaits for a replace: whether its order is off the book. The replace does not say, since a stop price may be for an
      *     {@code oco}, and a stop's replace may have none
      */

@@ -99,6 +99,13 @@ final class Expectations {
         }
     }
 
+    /** Likewise. */
+    void checkEntryInTime(Request entry, long expiresAt) {
+        if (expiresAt != 0 && entry.venueMicros >= expiresAt && entry.sentMicros != 0) {
+            violation(Promise.DEADLINES, entry, "entered at or after its expiry time");
+        }
+    }
+
     void checkNotEarly(Request request, long toldMicros, long expiresAt) {
         if (toldMicros != 0 && toldMicros + Options.CLOCK_SLACK_MICROS < expiresAt) {
             violation(Promise.DEADLINES, request, "ended an order as expired before its time");

@@ -549,7 +549,8 @@ final class Rules {
         effect.reset(entry.account, entry.sentTick, entry.resultTick, entry.resultTick);
         effect.on(pair, entry.pairSeq, stop.side);
         trading.savedByEntry = 0;
-        // A cascade may last past the expiry time of a stop that it has triggered.
+        expect.checkEntryInTime(entry, origin.expiresAt);
+        // Where the venue's clocks are wrong, or under the rules before 0.8, a stop may still end as it enters.
         boolean expires = entry.venueMicros >= origin.expiresAt
                 && trading.endsByExpiry(entry, stop.id, origin.expiresAt, Outcome.EXPIRED);
         // Only an uncross can trigger a stop in a pair that takes no other orders than post-only ones.

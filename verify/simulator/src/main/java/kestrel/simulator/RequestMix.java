@@ -11,6 +11,7 @@ import kestrel.protocol.Action;
 import kestrel.protocol.Request;
 import kestrel.protocol.Side;
 import kestrel.protocol.TimeInForce;
+import org.jspecify.annotations.Nullable;
 
 /** Random requests of every kind for some accounts, at prices close enough that many trade. */
 final class RequestMix {
@@ -47,6 +48,7 @@ final class RequestMix {
     private final boolean amounts;
     private final boolean limitsValue;
     private final boolean sharesExpiries;
+    private @Nullable Request ocoToMove;
     private long lastId;
 
     RequestMix(RandomGenerator random, long firstAccount, int accounts, int pairs, Controls controls) {
@@ -75,6 +77,9 @@ final class RequestMix {
     }
 
     Request next() {
+        if (sharesExpiries && random.nextInt(3) == 0) {
+            return rareTaker();
+        }
         Request request = draw();
         if (icebergs && request.isPriced() && random.nextInt(request.action == Action.NEW ? 3 : 10) == 0) {
             return request.withDisplay(random.nextInt(1, 4));
@@ -94,6 +99,31 @@ final class RequestMix {
             targets.add(new Order(request.account, request.clientOrderId, request.pair));
         }
         return request.withStop(price());
+    }
+
+    /** The takers that chance seldom makes: a fillable {@code fok} stop, and an {@code oco} that its replace moves across the book. */
+    private Request rareTaker() {
+        Request oco = ocoToMove;
+        ocoToMove = null;
+        if (oco != null) {
+            long across = MIDDLE_TICKS + (oco.side == Side.BUY ? SPREAD_TICKS : -SPREAD_TICKS);
+            return new Request()
+                    .replace(oco.account, nextId(), oco.pair, oco.clientOrderId, across, oco.quantity)
+                    .withStop(oco.stopPrice());
+        }
+        Side side = random.nextBoolean() ? Side.BUY : Side.SELL;
+        long away = side == Side.BUY ? SPREAD_TICKS : -SPREAD_TICKS;
+        long account = firstAccount + random.nextInt(accounts);
+        Request order = new Request()
+                .limit(account, nextId(), random.nextInt(pairs), side, TimeInForce.FOK, MIDDLE_TICKS + away, lots());
+        targets.add(new Order(account, order.clientOrderId, order.pair));
+        if (random.nextBoolean()) {
+            return order.withStop(price());
+        }
+        order.tif = TimeInForce.GTC;
+        order.price = MIDDLE_TICKS - away;
+        ocoToMove = order.orStopLimit(MIDDLE_TICKS + 2 * away, MIDDLE_TICKS + away);
+        return order;
     }
 
     /** There are so few trails that a replace often has its order's. */
@@ -118,10 +148,6 @@ final class RequestMix {
     private Request withPricesOfOco(Request replace) {
         if (random.nextBoolean()) {
             replace.withStopLimit(price());
-        }
-        if (sharesExpiries) {
-            // Out of the way on one side, so that about half of these move their order across the book.
-            return replace.withStop(MIDDLE_TICKS + (random.nextBoolean() ? 2 : -2) * SPREAD_TICKS);
         }
         return random.nextBoolean() ? replace.withStop(price()) : replace;
     }

@@ -26,7 +26,8 @@ import org.agrona.collections.Long2LongHashMap;
 public final class Prompts {
     private static final long LOOK_NANOS = 1_000_000;
 
-    private static final long EXPIRY_GAP_NANOS = 10_000_000;
+    /** Below the gap between an idle leader's turns, so that none is left out. */
+    private static final long EXPIRY_GAP_NANOS = 5_000_000;
 
     /** Longer than partition 0 takes to fail over. */
     private static final long OVERDUE_MICROS = 1_000_000;

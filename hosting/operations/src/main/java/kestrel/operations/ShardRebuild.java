@@ -21,6 +21,7 @@ import kestrel.pipeline.mesh.MessageType;
 import kestrel.pipeline.spec.Role;
 import kestrel.pipeline.spec.ServiceNames;
 import kestrel.pipeline.spec.Wiring;
+import kestrel.pipeline.stream.LaneCursors;
 import kestrel.protocol.Encoder;
 import kestrel.runtime.FolderDisk;
 import org.jspecify.annotations.Nullable;
@@ -110,9 +111,11 @@ public final class ShardRebuild {
                         .status()
                         .watermark()
                 + 1;
-        site.await("every partition to commit", () -> {
+        site.await("every partition that runs to commit", () -> {
             site.demand(stamp);
-            return Site.unless(site.survey().committedStamp() >= stamp, "one has no leader, or is behind");
+            ClusterSurvey survey = site.survey();
+            return Site.unless(
+                    survey.committedStamp(survey.presentGroups()) >= stamp, "one has no leader, or is behind");
         });
         OldSnapshots old = new OldSnapshots(site, site.survey(), backup);
         Map<Integer, Snapshots> seeds = new TreeMap<>();
@@ -198,8 +201,15 @@ public final class ShardRebuild {
 
     private boolean isAtDeadEnd(ClusterSurvey survey, int lane) {
         List<ClusterSurvey.Copy> twins = twins(survey, lane);
+        // A replay from before the order log began needs every partition.
+        boolean lacksPartition = wiring.groups().stream().anyMatch(survey::isAway);
         return !twins.isEmpty()
-                && twins.stream().noneMatch(twin -> twin.status().deadEnd().isEmpty());
+                && twins.stream()
+                        .map(ClusterSurvey.Copy::status)
+                        .allMatch(twin -> !twin.deadEnd().isEmpty()
+                                || (lacksPartition
+                                        && twin.snapshots().stream()
+                                                .noneMatch(kept -> LaneCursors.isOrdered(kept.header()))));
     }
 
     private boolean trades(ClusterSurvey survey, int lane) {

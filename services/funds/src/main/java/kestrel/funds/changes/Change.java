@@ -198,7 +198,9 @@ public enum Change {
     /** As {@link #VALUE_COUNTED_IN_ANY_ORDER}, for another partition's account. */
     OTHERS_VALUE_COUNTED(5),
     /** Pair, and when its resting stops want a prompt, or zero once one has been sent. */
-    REST_NOTED(2);
+    REST_NOTED(2),
+    /** Batch, and its next row as a payout: one that an operator books by hand, and that its account cannot cover yet. */
+    BOOKING_OWED(0);
 
     /** Of the body, the snapshot and the layout of the tables, which slots depend on. */
     public static final int FORMAT_VERSION = 1;

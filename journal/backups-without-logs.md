@@ -38,3 +38,4 @@ A backup must still fit after that pause, since with 0 days it is what lets the 
 - Logs are still held while snapshots and the short stretches are copied. The hold ends before an upload, and gives way to a filling budget or device.
 - Where each host has its own archive, the funds logs are copied as before. After a long wait they may not fit, and the backup then fails and is taken again.
 - A backup for a bucket is still written to the local disk first, so it needs room for the state there.
+- It copies the ledger that is not yet archived, which grows while the archive fails. Only the limit on its room bounds that.

@@ -17,8 +17,8 @@ The hot path makes no such garbage. Backups, searches, and the buffers of each n
 **Fix.** A process compares its heap, less its state, with the least that this has been since the last collection. A growing state therefore brings on none, and neither does what a collection could not free.
 One that holds only settlement collects after 40 MiB and a sixteenth of its state. Any other first waits until it has used three quarters of its share of the host, since clients would feel the pause.
 
-**Measured.** Over 77 backups two idle twins grew by 56 MiB together and levelled off, where 72 had added about 600.
+**Measured.** Over 77 backups two idle twins grew by 56 MiB together, and by 16 in the second half. Before, 72 had added about 600.
 
-**Cost.** A full collection now and then, which stops the process. For settlement that is one in five backups or so. Its other twin serves meanwhile.
+**Cost.** A full collection now and then, which stops the process. Its length was not measured. By the sizes above, settlement has one in about five backups.
 
 **Tests.** `GarbageTest` and `HeapReclaimerTest`, with the planted bug `garbage-waits-for-a-full-heap`.

@@ -59,7 +59,11 @@ class LastingStandbyTest {
             awaitLogged(sites, BUDGET_BYTES / 4);
 
             twins.forEach(Machine::revive);
+            // Or the members would copy the backlog before they have heard of the disk.
+            sites.storm.cutSites();
             sites.standby.machines.forEach(machine -> machine.stop(false, Duration.ofMillis(100)));
+            sites.runFor(Duration.ofSeconds(1));
+            sites.storm.heal();
 
             awaitDeposit(sites);
             switchSites(sites);

@@ -29,4 +29,7 @@ Entries from before the rules of 0.8 replay as they were, wrong trades included.
 ## Why the simulator had missed it
 
 A quarter of its orders had an expiry time, each its own, and funds' timer removes a lone order within 20 ms. The checker also judged only by when a request was *sent*.
-`sim --expiries` gives most orders one of a few shared times, and the checker now holds each fill's own time against both orders' expiry times.
+`sim --expiries` gives half of the orders one of a few shared times, and the checker now holds each fill's own time against both orders' expiry times.
+
+That was not enough. With the usual traffic, 16 seeds caught only the planted bug of a buy by amount. So those runs also have dense traffic, entries of one trade, and a third of their requests aimed at the rare takers.
+Of eight seeds, six then caught the replaced `oco`. None caught a stop that enters after its time, and the `fok` stop was not measured again, so `BoundedWorkTest` holds those two planted bugs.

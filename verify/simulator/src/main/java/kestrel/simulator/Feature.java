@@ -27,7 +27,7 @@ public enum Feature {
     TRAILS,
     /** Traders place icebergs. */
     ICEBERGS,
-    /** Most orders that may stay open have an expiry time, and share it with many others. */
+    /** Half of the orders that may stay open have an expiry time, and share it with many others. */
     EXPIRIES,
     /** Healthy leaders are deposed many times a second. */
     WRONG_ELECTIONS;

@@ -1,10 +1,10 @@
 package kestrel.protocol;
 
-import kestrel.protocol.operate.Stopgap;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import kestrel.protocol.operate.Operated;
+import kestrel.protocol.operate.Stopgap;
 import org.jspecify.annotations.Nullable;
 
 /** Reads one lane's slice of a funds batch, or an entry of the transfer lane's log, which is a copy of one. */

@@ -1,8 +1,8 @@
 package kestrel.protocol;
 
-import kestrel.protocol.operate.Stopgap;
 import java.util.List;
 import kestrel.protocol.operate.Operated;
+import kestrel.protocol.operate.Stopgap;
 
 /** Writes one lane's slice of each funds batch. It starts afresh whenever its output is empty. */
 public final class SliceWriter {

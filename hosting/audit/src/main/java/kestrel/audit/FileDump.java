@@ -131,7 +131,7 @@ public final class FileDump {
                         case VALUE_LIMIT, NUMBERED_LIMIT -> slice.valueLimit();
                         case PROMPT -> slice.prompt();
                         case STOPGAP -> "stopgap " + slice.stopgap().operation();
- case STRANDED -> "stranded " + slice.stranded();
+                        case STRANDED -> "stranded " + slice.stranded();
                         default -> slice.pair();
                     });
         }

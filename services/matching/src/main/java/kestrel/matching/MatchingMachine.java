@@ -423,7 +423,8 @@ public final class MatchingMachine implements DerivedMachine {
             case END_PAUSE -> {
                 return !budget.isSpent() && auctions.take(slice.prompt());
             }
-            case STOPGAP -> pairs.all().forEach(pair -> pairs.list(slice.stopgap().applyTo(pair)));
+            case STOPGAP ->
+                pairs.all().forEach(pair -> pairs.list(slice.stopgap().applyTo(pair)));
             case STRANDED -> {
                 return stranded.end(slice.stranded());
             }

@@ -1,10 +1,10 @@
 package kestrel.protocol.operate;
 
-import kestrel.protocol.PairState;
-import kestrel.protocol.Pair;
 import kestrel.protocol.Decoder;
 import kestrel.protocol.Encoder;
 import kestrel.protocol.Key;
+import kestrel.protocol.Pair;
+import kestrel.protocol.PairState;
 import kestrel.protocol.Venue;
 
 /**

@@ -200,14 +200,17 @@ public final class OperatorActions {
     /** Only a stopgap that is pending is sure to hold. An earlier one under the same id may have been lifted, so it is made again. */
     private boolean answerAsStopgap(Caller caller, Key key, Call.Operate call, Venue venue) {
         Stopgap asked = new Stopgap(Stopgap.UNNUMBERED, key.id(), call.operationId(), call.operation());
-        if (venue.stopgaps().pending().stream().anyMatch(each -> each.numbered(Stopgap.UNNUMBERED).equals(asked))) {
+        if (venue.stopgaps().pending().stream()
+                .anyMatch(each -> each.numbered(Stopgap.UNNUMBERED).equals(asked))) {
             reply(caller, call, venue.version(), "");
             return true;
         }
         try {
             proposals.propose(key, asked, venue);
         } catch (Declined declined) {
-            outbox.reply(caller, new Reply.Decided(call.callId(), Reply.Decided.DECLINED, String.valueOf(declined.getMessage())));
+            outbox.reply(
+                    caller,
+                    new Reply.Decided(call.callId(), Reply.Decided.DECLINED, String.valueOf(declined.getMessage())));
             return true;
         }
         outbox.fail(caller, call.callId(), Reason.RESULTS_PENDING);
@@ -231,9 +234,7 @@ public final class OperatorActions {
             recorder.decide(keyTag, stopgap.operationId(), venue.version() + 1);
         }
         if (operation instanceof SetFrozen(long account, boolean _)) {
-            freezeOrder.onDecided(
-                    new FreezeOrder.Asked(keyTag, stopgap.operationId(), account, true),
-                    true);
+            freezeOrder.onDecided(new FreezeOrder.Asked(keyTag, stopgap.operationId(), account, true), true);
         }
     }
 

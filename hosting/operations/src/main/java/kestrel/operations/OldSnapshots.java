@@ -84,7 +84,7 @@ final class OldSnapshots {
                 backup -> new AbsentPartitions(site, List.of(partition), backup).feedback(partition, orderEnd);
         return named != null && isOwn(named)
                 ? from.apply(named)
-                : ArchivedBackups.withLatest(site.folder, from::apply).orElseGet(() -> from.apply(null));
+                : ArchivedBackups.withLatest(site.folder, from).orElseGet(() -> from.apply(null));
     }
 
     private boolean isOwn(Path backup) {

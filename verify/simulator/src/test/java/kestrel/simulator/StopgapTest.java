@@ -90,7 +90,7 @@ class StopgapTest extends FixScene {
         thief.expect("35=5");
         await(cluster::isLive);
         run(100);
-        assertThat(ask(Client::venue).key("slow").revoked()).isTrue();
+        assertThat(ask(Client::venue).key("slow")).matches(key -> key != null && key.revoked());
     }
 
     @Test

@@ -16,7 +16,7 @@ class StorageProbeWorkersTest {
 
     @Test
     void callsThatNeverReturnNeitherEndTheLooksNorTakeThreadsWithoutBound() {
-        Worker hanging = standIn(Worker.class, _ -> Boolean.TRUE);
+        Worker hanging = standIn(Worker.class, _ -> true);
         StorageProbeWorkers workers = new StorageProbeWorkers(
                 standIn(Platform.class, method -> method.equals("nanos") ? now.toNanos() : hanging), "looks");
         int looks = 0;

@@ -203,6 +203,7 @@ class StopgapTest extends FixScene {
 
         assertThat(buys(4)).isFalse();
         await(cluster::isLive);
+        run(1000);
         assertThat(buys(4)).isFalse();
     }
 

@@ -57,8 +57,9 @@ final class LatestTrades implements PageSearch {
         this.ledger = ledger;
         this.index = index;
         toSkip = search.position();
-        Iterator<Part> all = Stream.iterate(ledger.end(), end -> end > 0, end -> startOf(endingAt(end)))
-                .map(this::endingAt)
+        // The index changes between steps, so each part must end where the one that was really searched began.
+        Iterator<Part> all = Stream.iterate(
+                        endingAt(ledger.end()), part -> endOf(part) > 0, part -> endingAt(startOf(part)))
                 .iterator();
         ahead = new Frontier<>(
                 index.disk(), all, part -> part instanceof Indexed || part instanceof Entries, this::open);
@@ -106,6 +107,10 @@ final class LatestTrades implements PageSearch {
 
     private static long startOf(Part part) {
         return part instanceof Indexed indexed ? indexed.stretch.from() : ((Whole) part).from;
+    }
+
+    private static long endOf(Part part) {
+        return part instanceof Indexed indexed ? indexed.to : ((Whole) part).to;
     }
 
     private void take(Trades part) {

@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.LongStream;
 import kestrel.log.Archive;
 import kestrel.log.Cursor;
 import kestrel.log.Folder;
@@ -27,6 +28,8 @@ import kestrel.protocol.operate.Operated;
 import kestrel.protocol.operate.RetireBatch;
 import kestrel.protocol.operate.ReverseTrade;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** What a search or a start reads as a ledger ages. The quiet account makes the first trade, which is reversed, and the busy one all others. */
 class OldLedgerTest {
@@ -139,6 +142,31 @@ class OldLedgerTest {
             }
             assertThat(search.page().fillsOf(QUIET)).hasSizeLessThan(2);
         }
+    }
+
+    /** The next leaf is the eighth, so it is also merged with the others. */
+    @ParameterizedTest
+    @CsvSource({"1, false", "1, true", "3, true", "6, true", "12, true"})
+    void anIndexThatChangesDuringASearchRepeatsNoFillAndSkipsNone(int stepsBefore, boolean merges) {
+        growTo(7);
+        write(1);
+        LatestTrades search =
+                new LatestTrades(Search.latest(BUSY, 1000, Long.MAX_VALUE, 0, Long.MAX_VALUE), files(), index);
+        for (int step = 0; step < stepsBefore; step++) {
+            assertThat(search.advance(false)).isTrue();
+        }
+
+        extend();
+        if (merges) {
+            merge();
+        }
+
+        assertThat(search.run().fillsOf(BUSY))
+                .map(Fill::tradeSeq)
+                .containsExactlyElementsOf(LongStream.rangeClosed(2, trade.tradeSeq)
+                        .boxed()
+                        .toList()
+                        .reversed());
     }
 
     @Test

@@ -1,0 +1,44 @@
+# The tests that changed for 0.8.0
+
+A fault test may be replaced only by one as strict, and someone other than its author must check that. The authors and the reader were models.
+The reader wrote none of these changes. It read every test, check, model and planted bug that lost lines after `270ab9f1d`, and the checks that gained an exception. It ran nothing.
+
+## Weaker than before
+
+| Test | Why it changed | Verdict |
+|---|---|---|
+| `Evidence.mayBeStale`, after a timer has fired | An order in flight [must now end as `stale`](bugs/order-outlives-an-absent-partitions-timer.md), which the new `AbsenceWatch` requires | **Wider than the rule.** After one firing it takes the order log's word for that account until the run ends, also for a whole slice that is marked late |
+| `Evidence.mayBeStale`, after a halt, freeze or revocation | Those now [work without partition 0](stopping-without-partition-0.md), whose orders then end as `stale` | **Wider than the rule.** One such action excuses every later request that the order log singles out, from any partition, and long after the action has ended |
+| `AbsentTimersTest.anOrderInFlight…`, which is new | A member that has just started may refuse the unguarded account's order | **Weaker than its first form** for killed members: nothing then shows that this account can trade |
+| `Rivals` | It gains lost records, failed rows and booking by hand, and keeps every check | Stricter checks, but **a thinner race:** in half the seeds the first venue loses its witness just as the others claim it, and `RivalsTest` still runs four |
+| `InputFilesTest.aReplaceHasItsTypeAndTif` | A replace may now repeat its order's terms | The rule rightly changed, but **it no longer shows** that `ioc` and `fok` survive the reading of the file |
+
+## Changed with the rules, or as strict
+
+| Test | Why it changed | Verdict |
+|---|---|---|
+| The checker's `PairRequests` | It [judged a replace by a later order](bugs/checker-judged-a-replace-by-a-later-order.md) | The check was wrong. It now leaves that one rejection unjudged, and `PromisesTest` shows both sides |
+| The checker's `Book`, `Rules` and `TradeRules`; `ReferenceShard` | New rules for a `fok` stop that can expire, a triggered `oco`, and the breaker's window in a relisting | They agree with the manual. Stricter: a fill's time is held to both orders' expiry times |
+| `RemovalTest`, `FixTermsTest` | A replace may repeat its order's terms | Rightly changed. Other terms are still turned down. The self-trade choice is left to the second |
+| `OnceTest`, `FixNamesTest` | Terms off an old grid get no final rejection | Rightly changed. The second still has a replace that the gateway turns down |
+| `EndToEndTest`, `OperatorTest`, `DiskUseTest` | Each expected a bug: a stop's hidden columns, a booking with no mark, and unrationed refusals on a shared disk | Rightly changed, and as exact |
+| `ArchivingTest` | It expected a twin to be verified [beside old damage](bugs/start-trusted-an-earlier-run.md) | Its assertions stay, at the end of the first pass. A new case requires the repair first, unless the twins share their archive |
+| `FixCopiesTest.aResentMassCancel…` | It failed before its fault: the order came too soon for a block of its own, and waited for a reply that the test cuts off | As strict. The added millisecond only stages the case, the staging is asserted, and the session's store has not changed |
+| `PayoutFilesTest`, `FakeWitness`, `PayoutLogTest`, `Payer` | An errand ends at a move, and a witness can be taken up at a new address | Stricter. The same records are read, in two errands |
+| `LedgerSearchTest`, `MarketSearchTest`, `OrderIndexTest`, `OrderEventsTest` | The index is merged, and a page may end early | As strict. The pages together must give the same answer |
+| `FakeVenue`, `ConsoleTroubleTest`, `LinkFormatTest` | They compare a stop's conditions, measure every table, and roll from the previous rules | Stricter |
+| `Run`, `TwoSites`, `TimerDrill`, `SiteClient`, `ControlMix`, `Scenario` | They gain shared expiry times, an absent partition, and a check that logs are trimmed | Stricter. Shared expiry times are a feature of their own, outside `--everything` |
+| `payouts.pml` | The witness can lose records | Stricter. Its earlier searches stay, and filling a hole must give a counterexample |
+| The planted bugs `cascade-passes-the-breaker`, `pause-needs-partition-zero`, `payout-confirmed-before-it-is-recorded`, `sweep-waits-for-its-partition`, `trim-too-early`, `timer-confirmed-before-it-is-ordered` | Their lines were rewritten | The same bugs, for the same tests. The last now covers every call of a timer |
+| Two cases of known issues: a logon in an outage, and a move to a spare | Their bugs are fixed | `AbandonedLogonTest` has the first's order of events, in simulated time. `ShardRebuildTest` has the second on real processes |
+| `FullBudgetTest`, `MarketFeedHistoryTest`, `BucketTest`, `BoundedWorkTest`, `PayoutTest`, `OperatorCommandsTest`, `ClusterFolderTest`, `MarkKeeperTest`, `next-release.edit` | Shared fixtures, new cases and new version numbers | As strict. No check was found missing |
+
+## The testers' scripts
+
+Three scripts that first showed a bug were adapted before they were run again.
+
+| Script | Why it changed | Verdict |
+|---|---|---|
+| [Quotes outlive a forced promotion](bugs/quotes-outlived-a-forced-promotion.md) | The venue may now stay halted until the partition is back | As strict. It waits the whole 10 s, and the quote still must not trade |
+| [`restore` says that kept trades are left out](bugs/restore-says-that-kept-trades-are-left-out.md) | The message now names the time up to which they are kept | As strict, against that time |
+| A copy of the default witness passes for it | A busy disk did not give the inode number back | As strict. It empties the folder, which keeps the number for certain |

@@ -2,6 +2,7 @@ package kestrel.protocol;
 
 import java.util.List;
 import kestrel.protocol.operate.Operated;
+import kestrel.protocol.operate.Stopgap;
 
 /** Writes one lane's slice of each funds batch. It starts afresh whenever its output is empty. */
 public final class SliceWriter {
@@ -59,6 +60,10 @@ public final class SliceWriter {
 
     public void stranded(List<Long> accounts) {
         LaneRecord.STRANDED.start(output()).list(accounts, (account, to) -> to.varint(account));
+    }
+
+    public void stopgap(Stopgap stopgap) {
+        stopgap.write(LaneRecord.STOPGAP.start(output()));
     }
 
     public void request(Request request) {

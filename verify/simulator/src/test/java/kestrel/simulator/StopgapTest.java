@@ -12,7 +12,9 @@ import java.util.stream.LongStream;
 import kestrel.client.Client;
 import kestrel.client.TransferBatch;
 import kestrel.pipeline.spec.ServiceNames;
+import kestrel.protocol.Breaker;
 import kestrel.protocol.PairState;
+import kestrel.protocol.Protection;
 import kestrel.protocol.Request;
 import kestrel.protocol.Side;
 import kestrel.protocol.TimeInForce;
@@ -23,6 +25,7 @@ import kestrel.protocol.operate.RevokeKey;
 import kestrel.protocol.operate.SetFrozen;
 import kestrel.protocol.operate.SetHalted;
 import kestrel.protocol.operate.SetPairState;
+import kestrel.protocol.operate.SetProtection;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -90,7 +93,7 @@ class StopgapTest extends FixScene {
         thief.expect("35=5");
         await(cluster::isLive);
         run(100);
-        assertThat(ask(Client::venue).key("slow").revoked()).isTrue();
+        assertThat(ask(Client::venue).key("slow")).matches(key -> key != null && key.revoked());
     }
 
     @Test
@@ -161,6 +164,47 @@ class StopgapTest extends FixScene {
 
         assertThat(members(0)).anyMatch(Machine::leads);
         assertThat(buys(3)).isFalse();
+    }
+
+    @Test
+    void aPairThatIsHaltedInABreakersPauseUncrossesOnlyOnceItIsOpened() {
+        operate(new SetProtection(0, Protection.NONE.with(new Breaker(1000, 60_000, 4000))));
+        assertThat(buys(4)).isTrue();
+        fromDesk(new Request().limit(7, 1, 0, Side.BUY, TimeInForce.GTC, 5, 1));
+        fromDesk(new Request().limit(7, 2, 0, Side.BUY, TimeInForce.GTC, 1, 1));
+        fromDesk(new Request().limit(5, 2, 0, Side.SELL, TimeInForce.GTC, 5, 1));
+        long before = unitsOf(5);
+        lose(0);
+        operate(new SetHalted(true));
+
+        run(2000);
+        fromDesk(new Request().cancel(7, 3, 0, 2));
+        await(cluster::isLive);
+        run(1000);
+
+        assertThat(unitsOf(5)).isEqualTo(before);
+        operate(new SetHalted(false));
+        run(100);
+        assertThat(unitsOf(5)).isEqualTo(before - 1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aFreezeUnderTheIdOfOneThatHasBeenLiftedHolds(boolean wasStopgap) {
+        if (wasStopgap) {
+            lose(0);
+        }
+        ask(client -> client.operate(77, new SetFrozen(4, true)));
+        await(cluster::isLive);
+        operate(new SetFrozen(4, false));
+        lose(0);
+
+        ask(client -> client.operate(77, new SetFrozen(4, true)));
+
+        assertThat(buys(4)).isFalse();
+        await(cluster::isLive);
+        run(1000);
+        assertThat(buys(4)).isFalse();
     }
 
     @Test

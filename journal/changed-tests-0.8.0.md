@@ -1,7 +1,7 @@
 # The tests that changed for 0.8.0
 
 A fault test may be replaced only by one as strict, and someone other than its author must check that. The authors and the reader were models.
-The reader wrote none of these changes. It read every test, check, model and planted bug that lost lines after `270ab9f1d`, and the checks that gained an exception. It ran nothing.
+The reader wrote none of these changes. It read every test, check, model and planted bug that lost lines between `270ab9f1d` and `effd715c5`, and the checks that gained an exception. It ran nothing.
 
 ## Weaker than before
 
@@ -12,13 +12,15 @@ The reader wrote none of these changes. It read every test, check, model and pla
 | `AbsentTimersTest.anOrderInFlight…`, which is new | A member that has just started may refuse the unguarded account's order | **Weaker than its first form** for killed members: nothing then shows that this account can trade |
 | `Rivals` | It gains lost records, failed rows and booking by hand, and keeps every check | Stricter checks, but **a thinner race:** in half the seeds the first venue loses its witness just as the others claim it, and `RivalsTest` still runs four |
 | `InputFilesTest.aReplaceHasItsTypeAndTif` | A replace may now repeat its order's terms | The rule rightly changed, but **it no longer shows** that `ioc` and `fok` survive the reading of the file |
+| The planted bug `order-passes-a-stopgap`, which was new | `shards-miss-a-stopgap` took its place when the shards began to hear of such a halt | **Another bug.** The old one's line remains, and no planted bug now shows that it is tested |
+| `ExpirySeedsTest`, which is new | Its traffic gained rare takers, to catch planted bugs | More kinds of request, but **its seed 2 had failed** on a wrong `stale`, and is now another run. The order log has since been changed to mark a halted pair, and not the whole account. No test pins that |
 
 ## Changed with the rules, or as strict
 
 | Test | Why it changed | Verdict |
 |---|---|---|
 | The checker's `PairRequests` | It [judged a replace by a later order](bugs/checker-judged-a-replace-by-a-later-order.md) | The check was wrong. It now leaves that one rejection unjudged, and `PromisesTest` shows both sides |
-| The checker's `Book`, `Rules` and `TradeRules`; `ReferenceShard` | New rules for a `fok` stop that can expire, a triggered `oco`, and the breaker's window in a relisting | They agree with the manual. Stricter: a fill's time is held to both orders' expiry times |
+| The checker's `Book`, `Rules` and `TradeRules`; `ReferenceShard` | New rules for a `fok` stop that can expire, a triggered `oco`, and the breaker's window in a relisting | They agree with the manual. Stricter: a fill's time is held to both orders' expiry times, and a stop's entry to its own |
 | `RemovalTest`, `FixTermsTest` | A replace may repeat its order's terms | Rightly changed. Other terms are still turned down. The self-trade choice is left to the second |
 | `OnceTest`, `FixNamesTest` | Terms off an old grid get no final rejection | Rightly changed. The second still has a replace that the gateway turns down |
 | `EndToEndTest`, `OperatorTest`, `DiskUseTest` | Each expected a bug: a stop's hidden columns, a booking with no mark, and unrationed refusals on a shared disk | Rightly changed, and as exact |
@@ -28,6 +30,8 @@ The reader wrote none of these changes. It read every test, check, model and pla
 | `LedgerSearchTest`, `MarketSearchTest`, `OrderIndexTest`, `OrderEventsTest` | The index is merged, and a page may end early | As strict. The pages together must give the same answer |
 | `FakeVenue`, `ConsoleTroubleTest`, `LinkFormatTest` | They compare a stop's conditions, measure every table, and roll from the previous rules | Stricter |
 | `Run`, `TwoSites`, `TimerDrill`, `SiteClient`, `ControlMix`, `Scenario` | They gain shared expiry times, an absent partition, and a check that logs are trimmed | Stricter. Shared expiry times are a feature of their own, outside `--everything` |
+| `LastingStandbyTest`, which is new | It passed without its fix | Stricter. The backlog now waits until the members know of the short disk |
+| The new planted bugs `expired-stop-is-triggered`, `fok-stop-outlasts-its-expiry` and `order-outlives-an-absent-timer` | They name direct tests | The first two are unchanged, and the last is narrower. They no longer show that random runs catch them |
 | `payouts.pml` | The witness can lose records | Stricter. Its earlier searches stay, and filling a hole must give a counterexample |
 | The planted bugs `cascade-passes-the-breaker`, `pause-needs-partition-zero`, `payout-confirmed-before-it-is-recorded`, `sweep-waits-for-its-partition`, `trim-too-early`, `timer-confirmed-before-it-is-ordered` | Their lines were rewritten | The same bugs, for the same tests. The last now covers every call of a timer |
 | Two cases of known issues: a logon in an outage, and a move to a spare | Their bugs are fixed | `AbandonedLogonTest` has the first's order of events, in simulated time. `ShardRebuildTest` has the second on real processes |

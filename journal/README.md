@@ -126,7 +126,8 @@ Why Kestrel is as it is: each problem, the options tried, and the wrong guesses.
 | Bugs found by [the simulator](bugs-simulator.md), by [chaos](bugs-chaos.md), on [separate machines](bugs-machines.md) | What was wrong? |
 | [Bugs mended since 0.4.0](bugs), one file each; [the tests that changed for 0.5.0](changed-tests-0.5.0.md) | Who found each, why did it happen, and which test shows it? |
 | [Tests that fail by chance](chance-failures.md) | How were they found, and why is the build no shorter? |
-| The tests that changed for [0.6.0](changed-tests-0.6.0.md) and [0.7.0](changed-tests-0.7.0.md) | Is each as strict as before? |
+| The tests that changed for [0.6.0](changed-tests-0.6.0.md), [0.7.0](changed-tests-0.7.0.md) and [0.8.0](changed-tests-0.8.0.md) | Is each as strict as before? |
+| [The testers of 0.8.0](testers-0.8.0.md) | What did they try and find, and where are their scripts? |
 | [The old bugs' scripts, run again](old-bugs-rerun.md) | Has any fix been lost? |
 | [A shorter manual](manual.md) | What was cut, and what was moved? |
 | [The known faults, tried again](retried-0.4.0.md) | Do the old inputs, planted bugs and old folders give the right answers on 0.4.0? |

@@ -15,6 +15,11 @@ The reader wrote none of these changes. It read every test, check, model and pla
 | The planted bug `order-passes-a-stopgap`, which was new | `shards-miss-a-stopgap` took its place when the shards began to hear of such a halt | **Another bug.** The old one's line remains, and no planted bug now shows that it is tested |
 | `ExpirySeedsTest`, which is new | Its traffic gained rare takers, to catch planted bugs | More kinds of request, but **its seed 2 had failed** on a wrong `stale`, and is now another run. The order log has since been changed to mark a halted pair, and not the whole account. No test pins that |
 
+`AbsentTimersTest` and `InputFilesTest` have since been restored as the reader advised. The other five stand.
+
+Two changes came later. `Statements` lets a request's first ending on a later listing replace a rejection as `pair_relisted`. A second model reader proposed that form, and found that it follows [a promise that the product now breaks](bugs/order-on-a-new-tick-was-rejected-for-good.md), so it must go with that bug.
+`PayoutLogTest.custodyPaysNothingThatIsBookedByHand…` raced the restored venue's reading of its witness. That venue is now down while the other pays, and its witness is lost before it returns. It keeps every check, and has had no second reader.
+
 ## Changed with the rules, or as strict
 
 | Test | Why it changed | Verdict |

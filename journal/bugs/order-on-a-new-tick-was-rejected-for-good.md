@@ -17,4 +17,7 @@ The APIs' clients turn it into the refusal `not_ready`. FIX now sends an order t
 
 **Cost.** A FIX order that is off its grid waits one round trip for its rejection. A request that is rejected as `pair_relisted` has no status, and its id may be used on the new listing.
 
+**Open.** That cost breaks a promise to Java and binary clients, which see the rejection: every copy should get the first answer. A seed of `WrongElectionsTest` showed it, as `pair_relisted` and then `not_received`. No request acts twice.
+The old bug hit every API with a wrong final answer, and this one takes a client that sends a rejected id again, so the fix stays. Left to try: keep the receipt, and let only a copy that an API has read by name pass it.
+
 **Test.** `RelistTest` of funds, and `FixRelistTest`.

@@ -303,8 +303,10 @@ class InputFilesTest {
         OrderFile.read(file(ORDER_HEADER + """
                         0,1,replace,2,BTC-USD,,,post_only,100,1,1,
                         0,1,replace,3,BTC-USD,,,,100,1,1,
+                        0,1,replace,4,BTC-USD,,,ioc,100,1,1,
+                        0,1,replace,5,BTC-USD,,limit,fok,100,1,1,
                         """), LISTING, row -> tifs.add(row.request.tif));
-        assertThat(tifs).containsExactly(TimeInForce.POST_ONLY, TimeInForce.GTC);
+        assertThat(tifs).containsExactly(TimeInForce.POST_ONLY, TimeInForce.GTC, TimeInForce.IOC, TimeInForce.FOK);
     }
 
     @Test

@@ -80,11 +80,14 @@ final class OldSnapshots {
 
     private FeedbackCursors feedbackOf(int partition, @Nullable Path named) {
         long orderEnd = Backup.furthest(survey, ServiceNames.ORDER).status().end();
-        Function<@Nullable Path, FeedbackCursors> from =
-                backup -> new AbsentPartitions(site, List.of(partition), backup).feedback(partition, orderEnd);
         return named != null && isOwn(named)
-                ? from.apply(named)
-                : ArchivedBackups.withLatest(site.folder, from).orElseGet(() -> from.apply(null));
+                ? feedbackFrom(named, partition, orderEnd)
+                : ArchivedBackups.withLatest(site.folder, backup -> feedbackFrom(backup, partition, orderEnd))
+                        .orElseGet(() -> feedbackFrom(null, partition, orderEnd));
+    }
+
+    private FeedbackCursors feedbackFrom(@Nullable Path backup, int partition, long orderEnd) {
+        return new AbsentPartitions(site, List.of(partition), backup).feedback(partition, orderEnd);
     }
 
     private boolean isOwn(Path backup) {

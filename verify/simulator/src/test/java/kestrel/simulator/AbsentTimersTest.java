@@ -75,9 +75,11 @@ class AbsentTimersTest extends FixScene {
 
         assertThat(reports).noneMatch(report -> report.account == 3 && report.event == Event.FILL);
         // A member that has just started refuses every order until the shards have dialled it.
-        assertThat(lastOf(5, 2))
-                .matches(last -> last.outcome == Outcome.FILLED
-                        || (absence == Absence.KILLED && last.reason == Reason.SHARD_RECOVERING));
+        if (absence == Absence.KILLED && lastOf(5, 2).reason == Reason.SHARD_RECOVERING) {
+            offer(bid(5, 2, 20));
+            run(1000);
+        }
+        assertThat(lastOf(5, 2).outcome).isEqualTo(Outcome.FILLED);
         offer(bid(3, 3, 20));
         await(() -> lastOf(3, 3).outcome == Outcome.FILLED);
     }

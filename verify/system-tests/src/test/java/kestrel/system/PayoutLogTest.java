@@ -159,6 +159,8 @@ class PayoutLogTest {
                         .toList()
                         .getLast()
                         .split(",", -1)[1];
+                // It would otherwise read the next payout from the witness, sooner or later, and owe it.
+                restored.succeed("down");
                 old.succeed("venue open --supersede=" + history);
                 withdraw(old, "back").output();
                 assertThat(statusOfFeed(old, "history=" + history)).isEqualTo(410);
@@ -166,7 +168,9 @@ class PayoutLogTest {
                         .isEqualTo(503);
                 assertThat(paidBy(old)).containsExactly("back");
                 old.handle.processes().killAllForGood();
+                Files.move(files.resolve("witness"), files.resolve("lost"));
 
+                restored.succeed("up");
                 restored.succeed("venue witness " + files.resolve("new") + " --force --epoch=9");
                 assertThat(withdraw(restored, "back").output()).contains("booked only");
                 restored.succeed("venue open");

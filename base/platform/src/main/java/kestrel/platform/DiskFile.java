@@ -1,5 +1,8 @@
 package kestrel.platform;
 
+import java.nio.ByteBuffer;
+import java.util.List;
+
 /** An open file. See {@link Disk} for what is durable when. */
 public interface DiskFile extends AutoCloseable {
     long size();
@@ -8,6 +11,15 @@ public interface DiskFile extends AutoCloseable {
     int read(long position, byte[] into, int offset, int length);
 
     void write(long position, byte[] bytes, int offset, int length);
+
+    /** Writes what remains of each of these heap buffers, end to end, in as few trips to the device as it can. */
+    default void writeGathered(long position, List<ByteBuffer> parts) {
+        long next = position;
+        for (ByteBuffer part : parts) {
+            write(next, part.array(), part.arrayOffset() + part.position(), part.remaining());
+            next += part.remaining();
+        }
+    }
 
     /** Makes the contents and the size durable. */
     void sync();

@@ -8,6 +8,7 @@ import java.nio.file.OpenOption;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.Arrays;
+import java.util.List;
 import kestrel.platform.DiskFile;
 
 /**
@@ -19,8 +20,9 @@ final class DirectFile implements DiskFile {
     private static final int BUFFER_BYTES = 512 * 1024;
     private static final byte[] ZEROS = new byte[BLOCK_BYTES];
 
-    private static final ThreadLocal<ByteBuffer> BUFFER = ThreadLocal.withInitial(
-            () -> ByteBuffer.allocateDirect(BUFFER_BYTES + BLOCK_BYTES).alignedSlice(BLOCK_BYTES));
+    private static final ThreadLocal<ByteBuffer> BUFFER = bufferOf(BUFFER_BYTES);
+    /** Only a thread whose log has fallen behind comes to have one. */
+    private static final ThreadLocal<ByteBuffer> LARGE_BUFFER = bufferOf(8 * BUFFER_BYTES);
 
     private final Path path;
     private final FileChannel channel;
@@ -73,22 +75,51 @@ final class DirectFile implements DiskFile {
 
     @Override
     public void write(long position, byte[] bytes, int offset, int length) {
+        write(position, List.of(ByteBuffer.wrap(bytes, offset, length)), BUFFER.get());
+    }
+
+    @Override
+    public void writeGathered(long position, List<ByteBuffer> parts) {
+        long bytes = 0;
+        for (ByteBuffer part : parts) {
+            bytes += part.remaining();
+        }
+        write(position, parts, bytes > BUFFER_BYTES - BLOCK_BYTES ? LARGE_BUFFER.get() : BUFFER.get());
+    }
+
+    private void write(long position, List<ByteBuffer> parts, ByteBuffer buffer) {
+        int before = (int) (position % BLOCK_BYTES);
         if (position != end) {
-            int before = (int) (position % BLOCK_BYTES);
             Arrays.fill(lastBlock, buffered.read(position - before, lastBlock, 0, before), before, (byte) 0);
-            end = position;
         }
-        for (int done = 0; done < length; ) {
-            int before = (int) (end % BLOCK_BYTES);
-            int count = Math.min(length - done, BUFFER_BYTES - before);
-            ByteBuffer buffer = BUFFER.get().clear().put(lastBlock, 0, before).put(bytes, offset + done, count);
-            int after = buffer.position() % BLOCK_BYTES;
-            buffer.get(buffer.position() - after, lastBlock, 0, after);
-            writeFully(
-                    buffer.put(ZEROS, 0, after == 0 ? 0 : BLOCK_BYTES - after).flip(), end - before);
-            end += count;
-            done += count;
+        // If this fails, the next write reads its first block afresh.
+        end = -1;
+        long start = position - before;
+        buffer.clear().put(lastBlock, 0, before);
+        for (ByteBuffer part : parts) {
+            for (int next = part.position(); next < part.limit(); ) {
+                if (!buffer.hasRemaining()) {
+                    writeFully(buffer.flip(), start);
+                    start += buffer.capacity();
+                    buffer.clear();
+                }
+                int count = Math.min(part.limit() - next, buffer.remaining());
+                buffer.put(part.array(), part.arrayOffset() + next, count);
+                next += count;
+            }
         }
+        int filled = buffer.position();
+        int after = filled % BLOCK_BYTES;
+        buffer.get(filled - after, lastBlock, 0, after);
+        if (start + filled > position) {
+            writeFully(buffer.put(ZEROS, 0, after == 0 ? 0 : BLOCK_BYTES - after).flip(), start);
+        }
+        end = start + filled;
+    }
+
+    private static ThreadLocal<ByteBuffer> bufferOf(int bytes) {
+        return ThreadLocal.withInitial(
+                () -> ByteBuffer.allocateDirect(bytes + BLOCK_BYTES).alignedSlice(BLOCK_BYTES));
     }
 
     /** Syncing any descriptor of a file syncs the file. */

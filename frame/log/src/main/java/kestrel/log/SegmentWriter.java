@@ -1,5 +1,7 @@
 package kestrel.log;
 
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongSupplier;
 import kestrel.platform.DiskFile;
@@ -21,6 +23,10 @@ final class SegmentWriter {
                     && next.segment.position() == segment.position();
         }
 
+        boolean isFollowedBy(Piece next) {
+            return next.position == position + length && next.segment.position() == segment.position();
+        }
+
         Piece extendedBy(int more) {
             return new Piece(segment, position, bytes, offset, length + more);
         }
@@ -37,11 +43,21 @@ final class SegmentWriter {
         this.spares = spares;
     }
 
+    /**
+     * Each write waits its turn at the device. So the pieces that a sync waits for are gathered, or a log that is behind would
+     * get no more for each turn than background work does. Others stay small, since they are in the way of such a sync.
+     */
     synchronized void write(List<Piece> pieces, boolean thenSync) {
-        for (Piece piece : pieces) {
+        for (int next = 0; next < pieces.size(); ) {
+            Piece first = pieces.get(next);
+            List<ByteBuffer> parts = new ArrayList<>(2);
+            do {
+                Piece piece = pieces.get(next++);
+                parts.add(ByteBuffer.wrap(piece.bytes(), piece.offset(), piece.length()));
+            } while (thenSync && next < pieces.size() && pieces.get(next - 1).isFollowedBy(pieces.get(next)));
             long offset =
-                    Segments.HEADER_BYTES + piece.position() - piece.segment().position();
-            fileFor(piece.segment()).write(offset, piece.bytes(), piece.offset(), piece.length());
+                    Segments.HEADER_BYTES + first.position() - first.segment().position();
+            fileFor(first.segment()).writeGathered(offset, parts);
         }
         if (thenSync) {
             sync();

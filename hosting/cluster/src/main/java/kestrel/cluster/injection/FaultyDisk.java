@@ -1,5 +1,6 @@
 package kestrel.cluster.injection;
 
+import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Supplier;
@@ -112,6 +113,12 @@ final class FaultyDisk implements Disk {
         public void write(long position, byte[] from, int offset, int length) {
             queue(length);
             file.write(position, from, offset, length);
+        }
+
+        @Override
+        public void writeGathered(long position, List<ByteBuffer> parts) {
+            queue(parts.stream().mapToInt(ByteBuffer::remaining).sum());
+            file.writeGathered(position, parts);
         }
 
         @Override

@@ -112,7 +112,8 @@ final class DirectFile implements DiskFile {
         int after = filled % BLOCK_BYTES;
         buffer.get(filled - after, lastBlock, 0, after);
         if (start + filled > position) {
-            writeFully(buffer.put(ZEROS, 0, after == 0 ? 0 : BLOCK_BYTES - after).flip(), start);
+            writeFully(
+                    buffer.put(ZEROS, 0, after == 0 ? 0 : BLOCK_BYTES - after).flip(), start);
         }
         end = start + filled;
     }

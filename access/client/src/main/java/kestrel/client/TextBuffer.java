@@ -41,6 +41,18 @@ public final class TextBuffer {
         return this;
     }
 
+    public TextBuffer put(Snippet text) {
+        reserve(Snippet.MAX_BYTES);
+        byte[] to = bytes;
+        int at = size;
+        Bytes.putLong(to, at, text.first());
+        Bytes.putLong(to, at + Long.BYTES, text.second());
+        Bytes.putLong(to, at + 2 * Long.BYTES, text.third());
+        Bytes.putLong(to, at + 3 * Long.BYTES, text.fourth());
+        size = at + text.length();
+        return this;
+    }
+
     /** For text that is known to be ASCII. */
     public TextBuffer ascii(String text) {
         reserve(text.length());
@@ -146,7 +158,11 @@ public final class TextBuffer {
 
     private void reserve(int more) {
         if (size + more > bytes.length) {
-            bytes = Arrays.copyOf(bytes, Math.max(size + more, 2 * bytes.length));
+            grow(more);
         }
+    }
+
+    private void grow(int more) {
+        bytes = Arrays.copyOf(bytes, Math.max(size + more, 2 * bytes.length));
     }
 }

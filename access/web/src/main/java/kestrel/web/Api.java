@@ -59,7 +59,8 @@ final class Api {
             return query;
         }
         query.refuse(~0, "the query; put it in the body");
-        return Fields.ofObject(exchange.body());
+        Fields plain = exchange.connection.thread.plainJson.parseObject(exchange.body());
+        return plain != null ? plain : Fields.ofObject(exchange.body());
     }
 
     private static void send(Operation operation, Fields fields, Exchange exchange) {

@@ -2,19 +2,16 @@ package kestrel.web;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
-import io.netty.handler.codec.http.DefaultFullHttpResponse;
 import io.netty.handler.codec.http.DefaultHttpHeadersFactory;
-import io.netty.handler.codec.http.EmptyHttpHeaders;
 import io.netty.handler.codec.http.HttpHeaderNames;
-import io.netty.handler.codec.http.HttpHeaderValues;
 import io.netty.handler.codec.http.HttpHeaders;
+import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpRequest;
-import io.netty.handler.codec.http.HttpResponseStatus;
-import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.QueryStringDecoder;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -24,6 +21,7 @@ import kestrel.apis.ApiLoop;
 import kestrel.apis.Login;
 import kestrel.client.Client;
 import kestrel.client.Markets;
+import kestrel.client.TextBuffer;
 import kestrel.protocol.Key;
 import kestrel.protocol.Reason;
 import kestrel.protocol.Words;
@@ -52,12 +50,18 @@ public final class Exchange {
 
     private final QueryStringDecoder target;
     private final byte[] body;
-    private final HttpHeaders answerHeaders =
-            DefaultHttpHeadersFactory.headersFactory().newHeaders();
+    private final @Nullable String authorization;
+    private @Nullable HttpHeaders answerHeaders;
     private String rest = "";
     private boolean answered;
 
     Exchange(HttpConnection connection, HttpRequest request, byte[] body) {
+        this(connection, request, request.headers().get(HttpHeaderNames.AUTHORIZATION), body);
+    }
+
+    /** The request of a {@link PlainPost} has no headers. */
+    Exchange(HttpConnection connection, HttpRequest request, @Nullable String authorization, byte[] body) {
+        this.authorization = authorization;
         this.connection = connection;
         this.request = request;
         this.body = body;
@@ -88,7 +92,7 @@ public final class Exchange {
 
     /** The caller's key. Throws a 401 without a valid one. */
     public Login login() {
-        return connection.logIn(request.headers().get(HttpHeaderNames.AUTHORIZATION));
+        return connection.logIn(authorization);
     }
 
     /** Throws a 403 unless the caller's key has this access, to whichever accounts. */
@@ -134,17 +138,26 @@ public final class Exchange {
 
     /** Sets a header of the answer. Line breaks in it are refused. */
     public Exchange answerHeader(CharSequence name, CharSequence value) {
+        if (answerHeaders == null) {
+            answerHeaders = DefaultHttpHeadersFactory.headersFactory().newHeaders();
+        }
         answerHeaders.set(name, value);
         return this;
     }
 
     public void answer(int status, Json json) {
-        answer(status, HttpHeaderValues.APPLICATION_JSON, json.copy(connection.channel.alloc()));
+        if (!answered) {
+            ByteBuf head = startAnswer(status, "application/json", json.size(), wantsBody() ? json.size() : 0);
+            connection.send(wantsBody() ? json.copyTo(head) : head);
+        }
     }
 
     /** The bytes are not copied, and must not change afterwards. */
     public void answer(int status, String contentType, byte[] content) {
-        answer(status, contentType, Unpooled.wrappedBuffer(content));
+        if (!answered) {
+            ByteBuf head = startAnswer(status, contentType, content.length, 0);
+            connection.send(wantsBody() ? Unpooled.wrappedBuffer(head, Unpooled.wrappedBuffer(content)) : head);
+        }
     }
 
     public void fail(Throwable thrown) {
@@ -179,6 +192,9 @@ public final class Exchange {
 
     Fields query() {
         Map<String, List<String>> parameters = target.parameters();
+        if (parameters.isEmpty()) {
+            return Fields.NONE;
+        }
         if (parameters.containsKey(HISTORY) || parameters.containsKey(EPOCH)) {
             parameters = new LinkedHashMap<>(parameters);
             parameters.remove(HISTORY);
@@ -207,7 +223,7 @@ public final class Exchange {
     }
 
     private String[] shownKey() {
-        return HttpConnection.idAndSecret(request.headers().get(HttpHeaderNames.AUTHORIZATION, ""))
+        return HttpConnection.idAndSecret(Objects.requireNonNullElse(authorization, ""))
                 .split(":", 2);
     }
 
@@ -234,6 +250,9 @@ public final class Exchange {
     }
 
     private void requireHistory() {
+        if (target.parameters().isEmpty()) {
+            return;
+        }
         for (String named : target.parameters().getOrDefault(HISTORY, List.of())) {
             if (!named.matches("[0-9]{1,18}")) {
                 throw HttpError.malformed("history must be the number that the listing gave");
@@ -287,32 +306,20 @@ public final class Exchange {
         return bytes;
     }
 
-    private void answer(int status, CharSequence contentType, ByteBuf content) {
-        if (answered) {
-            content.release();
-            return;
-        }
+    private boolean wantsBody() {
+        return !request.method().equals(HttpMethod.HEAD);
+    }
+
+    /** Returns the answer's head, in a buffer with so much more room. */
+    private ByteBuf startAnswer(int status, String contentType, int length, int roomBytes) {
         answered = true;
-        answerHeaders
-                .set(HttpHeaderNames.CONTENT_TYPE, contentType)
-                .setInt(HttpHeaderNames.CONTENT_LENGTH, content.readableBytes())
-                .set("x-content-type-options", "nosniff");
-        if (!answerHeaders.contains(HttpHeaderNames.CACHE_CONTROL)) {
-            answerHeaders.set(HttpHeaderNames.CACHE_CONTROL, HttpHeaderValues.NO_STORE);
-        }
-        if (status == 401) {
-            // A Basic challenge would make browsers remember the key, and send it on behalf of any other site.
-            answerHeaders.set(HttpHeaderNames.WWW_AUTHENTICATE, "Bearer");
-        } else if (status == 429 || status == 503) {
-            answerHeaders.setInt(HttpHeaderNames.RETRY_AFTER, 1);
-        }
-        connection.send(
-                request,
-                new DefaultFullHttpResponse(
-                        HttpVersion.HTTP_1_1,
-                        HttpResponseStatus.valueOf(status),
-                        content,
-                        answerHeaders,
-                        EmptyHttpHeaders.INSTANCE));
+        TextBuffer head = AnswerHead.write(
+                status,
+                answerHeaders,
+                contentType,
+                length,
+                connection.chooseSequel(request),
+                connection.thread.answerHead.clear());
+        return connection.channel.alloc().directBuffer(head.size() + roomBytes).writeBytes(head.array(), 0, head.size());
     }
 }

@@ -41,6 +41,8 @@ final class Fields implements TermsReader.Stated {
     private static final byte[] NO_SOURCE = {};
     private static final int[] NO_SPANS = {};
 
+    static final Fields NONE = new Fields(NO_SOURCE, NO_SPANS, 0, 0);
+
     /** By field. It is empty if {@link PlainJson} has read them. */
     private final @Nullable String[] values;
     /** Otherwise these are the object's bytes, and where the value of each field that is present lies in them. */

@@ -11,11 +11,9 @@ import io.netty.channel.socket.ChannelInputShutdownEvent;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
 import io.netty.handler.codec.http.DefaultHttpHeadersFactory;
 import io.netty.handler.codec.http.DefaultHttpRequest;
-import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpContent;
 import io.netty.handler.codec.http.HttpDecoderConfig;
 import io.netty.handler.codec.http.HttpHeaderNames;
-import io.netty.handler.codec.http.HttpHeaderValues;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpObject;
 import io.netty.handler.codec.http.HttpRequest;
@@ -31,8 +29,10 @@ import io.netty.util.ReferenceCountUtil;
 import java.io.ByteArrayOutputStream;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayDeque;
+import java.util.Arrays;
 import java.util.Base64;
 import java.util.List;
+import java.util.Objects;
 import kestrel.apis.ApiServer;
 import kestrel.apis.ApiServers;
 import kestrel.apis.Directory;
@@ -68,6 +68,9 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Threa
     private long waitingBytes;
     private String keyId = MemoryBudget.NO_KEY;
     private boolean overShare;
+    /** It belongs to another protocol now. */
+    private boolean hasLeft;
+
     private boolean deaf;
     private boolean closing;
     /** The gateway drains, so the last answer that is due ends the connection. */
@@ -94,7 +97,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Threa
         channel.config().setOption(ChannelOption.ALLOW_HALF_CLOSURE, true);
         channel.pipeline()
                 .addFirst(footprint)
-                .addLast(requestStartWatch, new HttpRequestDecoder(limits), new HttpResponseEncoder(), this);
+                .addLast(requestStartWatch, new RequestDecoder(limits), new HttpResponseEncoder(), this);
         thread.watch(this, channel);
     }
 
@@ -126,6 +129,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Threa
         }
         // The channel's listeners keep this object, which must not keep the request.
         serving = null;
+        hasLeft = true;
         thread.forget(this);
         channel.config().setOption(ChannelOption.ALLOW_HALF_CLOSURE, false);
         channel.pipeline().remove(requestStartWatch).remove(this);
@@ -161,26 +165,28 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Threa
         var _ = channel.closeFuture().addListener(_ -> shares.release(keyId));
     }
 
-    void send(HttpRequest request, FullHttpResponse response) {
+    /** Decides whether the answer to this request is the last. That answer must be sent next. */
+    AnswerHead.Sequel chooseSequel(HttpRequest request) {
         closing = overShare || (stopping && waiting.isEmpty() && reading == null) || !HttpUtil.isKeepAlive(request);
         if (closing) {
-            response.headers().set(HttpHeaderNames.CONNECTION, HttpHeaderValues.CLOSE);
-        } else if (!request.protocolVersion().isKeepAliveDefault()) {
-            response.headers().set(HttpHeaderNames.CONNECTION, HttpHeaderValues.KEEP_ALIVE);
+            return AnswerHead.Sequel.CLOSE;
         }
-        if (request.method().equals(HttpMethod.HEAD)) {
-            response.content().skipBytes(response.content().readableBytes());
-        }
+        return request.protocolVersion().isKeepAliveDefault() ? AnswerHead.Sequel.UNSAID : AnswerHead.Sequel.KEEP_ALIVE;
+    }
+
+    void send(ByteBuf answer) {
+        // From there it does not pass Netty's encoder, which writes only a 100 Continue and an upgrade.
+        ChannelHandlerContext wire = Objects.requireNonNull(requestStartWatch.place);
         serving = null;
         changedNanos = thread.nanos();
-        footprint.onWrite(response.content().readableBytes());
+        footprint.onWrite(answer.readableBytes());
         if (closing) {
             stopListening();
             waiting.clear();
             waitingBytes = 0;
-            var _ = channel.writeAndFlush(response).addListener(_ -> thread.endOutput(channel));
+            var _ = wire.writeAndFlush(answer).addListener(_ -> thread.endOutput(channel));
         } else {
-            var _ = channel.writeAndFlush(response, channel.voidPromise());
+            var _ = wire.writeAndFlush(answer, channel.voidPromise());
         }
         count();
         if (footprint.isEvicted() && footprint.unsentBytes() > 0) {
@@ -203,7 +209,9 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Threa
     @Override
     public void channelRead(ChannelHandlerContext context, Object message) {
         try {
-            if (!deaf && message instanceof HttpObject part) {
+            if (!deaf && message instanceof Exchange plain) {
+                onRequest(plain);
+            } else if (!deaf && message instanceof HttpObject part) {
                 read(part);
             }
         } finally {
@@ -341,12 +349,16 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Threa
         if (content instanceof LastHttpContent) {
             Exchange exchange = new Exchange(this, head, body.toByteArray());
             body = new ByteArrayOutputStream(0);
-            headerLines = 0;
-            footprint.onMessage();
-            reading = null;
-            readingSinceNanos = NOT_STARTED;
-            enqueue(exchange, () -> exchange.serve(thread.routes));
+            onRequest(exchange);
         }
+    }
+
+    private void onRequest(Exchange exchange) {
+        headerLines = 0;
+        footprint.onMessage();
+        reading = null;
+        readingSinceNanos = NOT_STARTED;
+        enqueue(exchange, () -> exchange.serve(thread.routes));
     }
 
     private void refuseBody() {
@@ -396,7 +408,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Threa
         }
         if (inputEnded && serving == null && waiting.isEmpty()) {
             var _ = channel.writeAndFlush(Unpooled.EMPTY_BUFFER).addListener(_ -> ApiServers.shut(channel));
-        } else if (channel.pipeline().context(this) != null) {
+        } else if (!hasLeft && channel.isRegistered()) {
             setReading(deaf || waiting.isEmpty());
             count();
         }
@@ -416,8 +428,50 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Threa
         }
     }
 
+    /** Gives an {@link Exchange} for a {@link PlainPost} on an idle connection, and otherwise what Netty's decoder gives. */
+    private final class RequestDecoder extends HttpRequestDecoder {
+        private boolean isMidRequest;
+
+        RequestDecoder(HttpDecoderConfig limits) {
+            super(limits);
+        }
+
+        @Override
+        protected void decode(ChannelHandlerContext context, ByteBuf in, List<Object> out) throws Exception {
+            if (isMidRequest || serving != null || !waiting.isEmpty() || !takesPlain(in, out)) {
+                isMidRequest = true;
+                super.decode(context, in, out);
+                isMidRequest = out.isEmpty() || !(out.getLast() instanceof LastHttpContent);
+            }
+        }
+
+        /** Returns false if the next request is Netty's to read. Otherwise it has been given, or its body must come first. */
+        private boolean takesPlain(ByteBuf in, List<Object> out) {
+            int length = Math.min(in.readableBytes(), PlainPost.MOST_BYTES);
+            in.getBytes(in.readerIndex(), thread.scratch, 0, length);
+            PlainPost post = thread.plainPost;
+            if (knownAuthorization == null || !post.read(thread.scratch, length, knownAuthorization)) {
+                return false;
+            }
+            if (post.bodyEnd() <= length) {
+                in.skipBytes(post.bodyEnd());
+                byte[] content = Arrays.copyOfRange(thread.scratch, post.bodyStart(), post.bodyEnd());
+                out.add(new Exchange(HttpConnection.this, post.request(), knownAuthorization, content));
+            }
+            return true;
+        }
+    }
+
     /** Sees bytes before the decoder does: it times a request from its first, and drops those that follow a refusal. */
     private final class RequestStartWatch extends ChannelInboundHandlerAdapter {
+        @Nullable
+        ChannelHandlerContext place;
+
+        @Override
+        public void handlerAdded(ChannelHandlerContext context) {
+            place = context;
+        }
+
         @Override
         public void channelRead(ChannelHandlerContext context, Object bytes) {
             if (deaf) {

@@ -8,6 +8,7 @@ import io.netty.buffer.ByteBufAllocator;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import kestrel.client.Snippet;
 import kestrel.client.Step;
 import kestrel.client.TextBuffer;
 import kestrel.protocol.Words;
@@ -17,6 +18,26 @@ import kestrel.protocol.Words;
  * is ASCII, and safe inside a page: other characters, and those that start markup, are escaped.
  */
 public final class Json {
+    /** The name of a field that nearly every report has, ready to be written. It needs no escaping. */
+    record Name(Snippet asFirst, Snippet asLater) {
+        static Name of(String name) {
+            return new Name(Snippet.of('"' + name + "\":"), Snippet.of(",\"" + name + "\":"));
+        }
+    }
+
+    /** The same for a field whose value is a constant of an enum. */
+    static final class Choice<E extends Enum<E>> {
+        private final Name name;
+        private final Snippet[] words;
+
+        Choice(String name, E[] constants) {
+            this.name = Name.of(name);
+            words = Arrays.stream(constants)
+                    .map(constant -> Snippet.of('"' + Words.of(constant) + '"'))
+                    .toArray(Snippet[]::new);
+        }
+    }
+
     private static final ClassValue<String[]> WORDS = new ClassValue<>() {
         @Override
         protected String[] computeValue(Class<?> type) {
@@ -42,8 +63,10 @@ public final class Json {
 
     public Json clear() {
         out.clear();
-        pieces.clear();
-        pieceBytes = 0;
+        if (pieceBytes > 0) {
+            pieces.clear();
+            pieceBytes = 0;
+        }
         needsComma = false;
         return this;
     }
@@ -84,25 +107,23 @@ public final class Json {
         return name(name).number(value);
     }
 
+    Json number(Name name, long value) {
+        start(name).number(value);
+        return this;
+    }
+
     public Json flag(String name, boolean value) {
         return name(name).literal(value ? "true" : "false");
     }
 
     public Json text(String value) {
-        separate().put('"');
-        for (int i = 0; i < value.length(); i++) {
-            char next = value.charAt(i);
-            if (next < ' ' || next > '~' || next == '"' || next == '\\' || next == '<') {
-                out.put('\\').put('u');
-                for (int thread = 12; thread >= 0; thread -= 4) {
-                    out.put(Character.forDigit(next >> thread & 15, 16));
-                }
-            } else {
-                out.put(next);
-            }
-        }
-        out.put('"');
-        return this;
+        separate();
+        return quote(value);
+    }
+
+    Json text(Name name, String value) {
+        start(name);
+        return quote(value);
     }
 
     public Json text(String name, String value) {
@@ -111,6 +132,11 @@ public final class Json {
 
     public Json word(String name, Enum<?> value) {
         name(name).separate().quoted(WORDS.get(value.getDeclaringClass())[value.ordinal()]);
+        return this;
+    }
+
+    <E extends Enum<E>> Json word(Choice<E> field, E value) {
+        start(field.name).put(field.words[value.ordinal()]);
         return this;
     }
 
@@ -130,6 +156,11 @@ public final class Json {
         return name(name).amount(count, step);
     }
 
+    Json amount(Name name, long count, Step step) {
+        start(name).put('"').multiple(count, step).put('"');
+        return this;
+    }
+
     /** A value that is JSON already, and ASCII. */
     Json literal(String json) {
         separate().ascii(json);
@@ -142,14 +173,56 @@ public final class Json {
     }
 
     ByteBuf copy(ByteBufAllocator buffers) {
-        ByteBuf whole = buffers.directBuffer(size());
-        pieces.forEach(whole::writeBytes);
-        return whole.writeBytes(out.array(), 0, out.size());
+        return copyTo(buffers.directBuffer(size()));
+    }
+
+    ByteBuf copyTo(ByteBuf buffer) {
+        if (pieceBytes > 0) {
+            pieces.forEach(buffer::writeBytes);
+        }
+        return buffer.writeBytes(out.array(), 0, out.size());
     }
 
     @Override
     public String toString() {
         return pieces.stream().map(piece -> new String(piece, US_ASCII)).collect(joining()) + out;
+    }
+
+    private TextBuffer start(Name name) {
+        Snippet text = needsComma ? name.asLater : name.asFirst;
+        needsComma = true;
+        return out.put(text);
+    }
+
+    private Json quote(String value) {
+        for (int i = 0; i < value.length(); i++) {
+            if (needsEscape(value.charAt(i))) {
+                return quoteWithEscapes(value);
+            }
+        }
+        out.quoted(value);
+        return this;
+    }
+
+    private Json quoteWithEscapes(String value) {
+        out.put('"');
+        for (int i = 0; i < value.length(); i++) {
+            char next = value.charAt(i);
+            if (needsEscape(next)) {
+                out.put('\\').put('u');
+                for (int shift = 12; shift >= 0; shift -= 4) {
+                    out.put(Character.forDigit(next >> shift & 15, 16));
+                }
+            } else {
+                out.put(next);
+            }
+        }
+        out.put('"');
+        return this;
+    }
+
+    private static boolean needsEscape(char next) {
+        return next < ' ' || next > '~' || next == '"' || next == '\\' || next == '<';
     }
 
     private Json open(char bracket) {

@@ -1,12 +1,14 @@
 package kestrel.web;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Reads the usual message of a trading stream: flat objects of known fields, whose values are whole numbers or ASCII strings with no
+ * Reads the usual message or body: flat objects of known fields, whose values are whole numbers, flags or ASCII strings with no
  * escapes. It gives up on anything else, which the general parser then reads or explains. That one makes a string of every name and value,
  * and at the peak their collection paused the gateway every second. One for each thread.
  */
@@ -14,6 +16,7 @@ final class PlainJson {
     private static final int MOST_DIGITS = 19;
     private static final int LENGTH_BITS = 16;
     private static final int FAILED = -1;
+    private static final byte[][] FLAGS = {"true".getBytes(US_ASCII), "false".getBytes(US_ASCII)};
 
     private final int[] spans = new int[Field.ALL.size()];
     private byte[] json = {};
@@ -49,6 +52,17 @@ final class PlainJson {
         return isClosed && at == end ? all : null;
     }
 
+    /** As {@link Fields#ofObject}, or null if the body is not plain. */
+    @Nullable
+    Fields parseObject(byte[] body) {
+        json = body;
+        end = body.length;
+        at = 0;
+        Fields fields = readObject();
+        skipSpace();
+        return at == end ? fields : null;
+    }
+
     private @Nullable Fields readObject() {
         if (!take('{')) {
             return null;
@@ -67,13 +81,14 @@ final class PlainJson {
                 return null;
             }
             boolean isQuoted = take('"');
-            int value = isQuoted ? skipString() : skipNumber();
+            boolean isFlag = !isQuoted && field == Field.RESENT;
+            int value = isQuoted ? skipString() : isFlag ? skipFlag() : skipNumber();
             if (value == FAILED) {
                 return null;
             }
             spans[field.ordinal()] = (value - first) << LENGTH_BITS | (at - (isQuoted ? 1 : 0) - value);
             present |= field.bit();
-            unquoted |= isQuoted ? 0 : field.bit();
+            unquoted |= isQuoted || isFlag ? 0 : field.bit();
         } while (take(','));
         if (!take('}')) {
             return null;
@@ -98,6 +113,17 @@ final class PlainJson {
             // The bytes of other characters are negative.
             if (next < ' ' || next == '\\') {
                 break;
+            }
+        }
+        return FAILED;
+    }
+
+    private int skipFlag() {
+        int start = at;
+        for (byte[] flag : FLAGS) {
+            if (Arrays.equals(flag, 0, flag.length, json, start, Math.min(end, start + flag.length))) {
+                at += flag.length;
+                return start;
             }
         }
         return FAILED;

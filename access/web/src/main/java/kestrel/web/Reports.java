@@ -8,6 +8,7 @@ import kestrel.client.Report;
 import kestrel.protocol.Action;
 import kestrel.protocol.Conditions;
 import kestrel.protocol.OrderState;
+import kestrel.protocol.Outcome;
 import kestrel.protocol.Pair;
 import kestrel.protocol.Reason;
 import kestrel.protocol.Request;
@@ -20,6 +21,29 @@ import org.jspecify.annotations.Nullable;
 final class Reports {
     private static final String ABOUT_TIMES =
             ". expires_at is in microseconds since 1970, or an ISO 8601 time. It must not be years in the past, and only an order that can rest has one";
+
+    private static final Json.Choice<Event> EVENT = new Json.Choice<>("event", Event.values());
+    private static final Json.Choice<Side> SIDE = new Json.Choice<>("side", Side.values());
+    private static final Json.Choice<Action> ACTION = new Json.Choice<>("action", Action.values());
+    private static final Json.Choice<Outcome> OUTCOME = new Json.Choice<>("reason", Outcome.values());
+    private static final Json.Name ACCOUNT = Json.Name.of("account");
+    private static final Json.Name CLIENT_ORDER_ID = Json.Name.of("client_order_id");
+    private static final Json.Name TARGET_CLIENT_ORDER_ID = Json.Name.of("target_client_order_id");
+    private static final Json.Name PAIR = Json.Name.of("pair");
+    private static final Json.Name PRICE = Json.Name.of("price");
+    private static final Json.Name QUANTITY = Json.Name.of("quantity");
+    private static final Json.Name LOCKED = Json.Name.of("locked");
+    private static final Json.Name PAIR_SEQ = Json.Name.of("pair_seq");
+    private static final Json.Name TIME_US = Json.Name.of("time_us");
+    private static final Json.Name PUBLIC_ID = Json.Name.of("public_id");
+    private static final Json.Name TOTAL = Json.Name.of("total");
+    private static final Json.Name FILLED = Json.Name.of("filled");
+    private static final Json.Name TRADE_SEQ = Json.Name.of("trade_seq");
+    private static final Json.Name LIQUIDITY = Json.Name.of("liquidity");
+    private static final Json.Name FEE = Json.Name.of("fee");
+    private static final Json.Name FEE_ASSET = Json.Name.of("fee_asset");
+    private static final Json.Name HISTORY = Json.Name.of("history");
+    private static final Json.Name LABEL = Json.Name.of("label");
 
     private Reports() {}
 
@@ -49,12 +73,12 @@ final class Reports {
     }
 
     static void write(Report report, Markets markets, Json out) {
-        out.word("event", eventOf(report))
-                .number("account", report.account)
-                .number("client_order_id", report.clientOrderId);
+        out.word(EVENT, eventOf(report))
+                .number(ACCOUNT, report.account)
+                .number(CLIENT_ORDER_ID, report.clientOrderId);
         writePair(report.pair, markets, out);
         if (report.side != null) {
-            out.word("side", report.side);
+            out.word(SIDE, report.side);
         }
         switch (report.event) {
             case ACCEPTED -> writeAccepted(report, markets, out);
@@ -78,10 +102,10 @@ final class Reports {
 
     /** For a request that the API turned down itself, and so never sent. */
     static void writeRejected(Fields fields, HttpError error, Json out) {
-        out.word("event", Event.REJECTED).number("account", fields.count(Field.ACCOUNT));
-        out.number("client_order_id", fields.count(Field.CLIENT_ORDER_ID)).text("reason", error.code());
+        out.word(EVENT, Event.REJECTED).number(ACCOUNT, fields.count(Field.ACCOUNT));
+        out.number(CLIENT_ORDER_ID, fields.count(Field.CLIENT_ORDER_ID)).text("reason", error.code());
         if (fields.has(Field.PAIR)) {
-            out.text("pair", fields.raw(Field.PAIR));
+            out.text(PAIR, fields.raw(Field.PAIR));
         }
     }
 
@@ -95,30 +119,30 @@ final class Reports {
         if (fate.state() == Fate.State.UNKNOWN || fate.state() == Fate.State.REJECTED) {
             return;
         }
-        out.word("action", fate.action());
+        out.word(ACTION, fate.action());
         writePair(fate.pair(), markets, out);
         if (fate.action() == Action.NEW) {
-            out.word("side", fate.side());
+            out.word(SIDE, fate.side());
             if (fate.state() != Fate.State.ACCEPTED) {
                 writeOrder(fate.order(), fate.pair(), markets, out);
             }
         } else if (fate.action() == Action.CANCEL || fate.action() == Action.REPLACE) {
-            out.number("target_client_order_id", fate.target());
+            out.number(TARGET_CLIENT_ORDER_ID, fate.target());
         }
     }
 
     static void writeOrder(OrderState order, int pair, Markets markets, Json out) {
         if (order.price() != 0) {
-            out.amount("price", order.price(), markets.tickSize(pair));
+            out.amount(PRICE, order.price(), markets.tickSize(pair));
         }
         writeProgress(order, pair, markets, out);
     }
 
     static void writeFill(int pair, Side side, long tradeSeq, boolean maker, long fee, Markets markets, Json out) {
         int asset = markets.pair(pair).receivedAsset(side);
-        out.number("trade_seq", tradeSeq).text("liquidity", maker ? "maker" : "taker");
-        out.amount("fee", fee, markets.unitSize(asset))
-                .text("fee_asset", markets.asset(asset).name());
+        out.number(TRADE_SEQ, tradeSeq).text(LIQUIDITY, maker ? "maker" : "taker");
+        out.amount(FEE, fee, markets.unitSize(asset))
+                .text(FEE_ASSET, markets.asset(asset).name());
     }
 
     static Json writeRebate(int pair, Side side, long rebate, Markets markets, Json out) {
@@ -142,9 +166,9 @@ final class Reports {
 
     static void writeTerms(int pair, long price, long quantity, Markets markets, Json out) {
         if (price != 0) {
-            out.amount("price", price, markets.tickSize(pair));
+            out.amount(PRICE, price, markets.tickSize(pair));
         }
-        out.amount("quantity", quantity, markets.lotSize(pair));
+        out.amount(QUANTITY, quantity, markets.lotSize(pair));
     }
 
     /** The amounts that an order, a replace or a protect was sent with. */
@@ -186,25 +210,25 @@ final class Reports {
 
     private static void writePair(int pair, Markets markets, Json out) {
         if (pair != Request.ALL_PAIRS) {
-            out.text("pair", markets.pair(pair).name());
+            out.text(PAIR, markets.pair(pair).name());
         }
     }
 
     private static void writeAccepted(Report report, Markets markets, Json out) {
         Request request = Objects.requireNonNull(report.request);
-        out.word("action", request.action);
+        out.word(ACTION, request.action);
         if (request.isPriced()) {
             writeAsked(request, report.pair, markets, out);
         }
         if (request.action == Action.CANCEL || request.action == Action.REPLACE) {
-            out.number("target_client_order_id", request.target);
+            out.number(TARGET_CLIENT_ORDER_ID, request.target);
         }
         if (report.locked == 0) {
-            out.text("locked", "0");
+            out.text(LOCKED, "0");
         } else if (report.side != null || request.action == Action.QUOTE) {
             Pair pair = markets.pair(report.pair);
             out.amount(
-                    "locked",
+                    LOCKED,
                     report.locked,
                     markets.unitSize(report.side == null ? pair.quote() : pair.paidAsset(report.side)));
         }
@@ -236,12 +260,12 @@ final class Reports {
             out.word("reason", Objects.requireNonNull(report.outcome)).number("cancelled", report.quantity);
             return;
         }
-        out.number("pair_seq", report.pairSeq).number("time_us", report.timeMicros);
+        out.number(PAIR_SEQ, report.pairSeq).number(TIME_US, report.timeMicros);
         if (report.event == Event.REVERSAL) {
             out.number("trade_time_us", report.tradeTimeMicros);
         }
         if (report.outcome != null) {
-            out.word("reason", report.outcome);
+            out.word(OUTCOME, report.outcome);
         } else if (report.event != Event.PULLED) {
             writeTerms(report.pair, report.price, report.quantity, markets, out);
         }
@@ -255,16 +279,16 @@ final class Reports {
                     markets,
                     out);
             writeRebate(report.pair, report.side, report.rebate, markets, out);
-            out.number("history", markets.listing().historyAt(report.tradeTimeMicros));
+            out.number(HISTORY, markets.listing().historyAt(report.tradeTimeMicros));
         }
         if (report.missed != null) {
             out.flag("missed", true);
             if (report.order == null && report.missed.total() != 0) {
-                out.amount("total", report.missed.total(), markets.lotSize(report.pair));
+                out.amount(TOTAL, report.missed.total(), markets.lotSize(report.pair));
             }
         }
         if (report.publicId != 0) {
-            out.number("public_id", report.publicId);
+            out.number(PUBLIC_ID, report.publicId);
         }
         if (report.level) {
             out.amount("level_price", report.levelPrice, markets.tickSize(report.pair));
@@ -283,9 +307,9 @@ final class Reports {
 
     static void writeProgress(OrderState order, int pair, Markets markets, Json out) {
         if (order.total() != 0) {
-            out.amount("total", order.total(), markets.lotSize(pair));
+            out.amount(TOTAL, order.total(), markets.lotSize(pair));
         }
-        out.amount("filled", order.filled(), markets.lotSize(pair));
+        out.amount(FILLED, order.filled(), markets.lotSize(pair));
         if (!order.conditions().isNone()) {
             writeConditions(pair, order.conditions(), markets, out.word("type", order.type()));
         }
@@ -294,7 +318,7 @@ final class Reports {
 
     static void writeLabel(String label, Json out) {
         if (!label.isEmpty()) {
-            out.text("label", label);
+            out.text(LABEL, label);
         }
     }
 }

@@ -1,6 +1,5 @@
 package kestrel.web;
 
-import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.socket.DuplexChannel;
 import io.netty.handler.ssl.SslHandler;
@@ -22,6 +21,7 @@ import kestrel.apis.ApiLoop;
 import kestrel.apis.Login;
 import kestrel.apis.Stall;
 import kestrel.client.Markets;
+import kestrel.client.TextBuffer;
 import kestrel.platform.MemoryBudget;
 import kestrel.protocol.Key;
 import kestrel.protocol.Listing;
@@ -54,10 +54,12 @@ final class ThreadContext {
     final LedgerPages ledger;
     final MarketPolls marketPolls;
     /** Room for one message while it is being handled. */
-    final byte[] scratch = new byte[Limits.BODY_BYTES];
+    final byte[] scratch = new byte[Frames.SCRATCH_BYTES];
 
     final Cursors cursors = new Cursors();
     final PlainJson plainJson = new PlainJson();
+    final PlainPost plainPost = new PlainPost();
+    final TextBuffer answerHead = new TextBuffer(256);
     final ReadTurns readTurns = new ReadTurns();
 
     private final Set<Watched> watched = new LinkedHashSet<>();
@@ -111,12 +113,9 @@ final class ThreadContext {
         }
     }
 
-    /** Netty's own check takes a byte at a time, which was a twelfth of the thread's work. */
-    boolean isUtf8(ByteBuf message) {
-        int length = message.readableBytes();
-        message.getBytes(message.readerIndex(), scratch, 0, length);
+    boolean isUtf8(byte[] message, int length) {
         return !utf8.reset()
-                .decode(ByteBuffer.wrap(scratch, 0, length), decoded.clear(), true)
+                .decode(ByteBuffer.wrap(message, 0, length), decoded.clear(), true)
                 .isError();
     }
 

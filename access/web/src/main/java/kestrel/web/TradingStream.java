@@ -1,6 +1,5 @@
 package kestrel.web;
 
-import io.netty.buffer.ByteBuf;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -124,13 +123,13 @@ final class TradingStream implements WebSocket.Stream, ReportListener, StreamCal
     }
 
     @Override
-    public void onMessage(ByteBuf message) {
-        int length = message.readableBytes();
-        message.readBytes(thread.scratch, 0, length);
+    public void onMessage(byte[] message, int length) {
         try {
-            List<Fields> plain = thread.plainJson.parse(thread.scratch, length);
-            List<Fields> operations = plain != null ? plain : Fields.parse(thread.scratch, length, true);
-            operations.removeIf(this::serveIfRenewal);
+            List<Fields> plain = thread.plainJson.parse(message, length);
+            List<Fields> operations = plain != null ? plain : Fields.parse(message, length, true);
+            if (!backlog.isEmpty()) {
+                operations.removeIf(this::serveIfRenewal);
+            }
             backlog.add(operations, length);
         } catch (HttpError e) {
             fail(new Fields(), e);

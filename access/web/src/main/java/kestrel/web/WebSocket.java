@@ -22,11 +22,12 @@ import io.netty.handler.codec.http.websocketx.PingWebSocketFrame;
 import io.netty.handler.codec.http.websocketx.PongWebSocketFrame;
 import io.netty.handler.codec.http.websocketx.TextWebSocketFrame;
 import io.netty.handler.codec.http.websocketx.WebSocketCloseStatus;
-import io.netty.handler.codec.http.websocketx.WebSocketDecoderConfig;
 import io.netty.handler.codec.http.websocketx.WebSocketFrame;
 import io.netty.handler.codec.http.websocketx.WebSocketFrameAggregator;
+import io.netty.handler.codec.http.websocketx.WebSocketFrameDecoder;
 import io.netty.handler.codec.http.websocketx.WebSocketServerHandshaker13;
 import io.netty.util.ReferenceCountUtil;
+import io.netty.util.ReferenceCounted;
 import java.io.IOException;
 import java.nio.channels.NotYetConnectedException;
 import java.util.List;
@@ -43,8 +44,8 @@ import org.jspecify.annotations.Nullable;
 final class WebSocket extends ChannelInboundHandlerAdapter implements ThreadContext.Watched {
     /** What is served over it. */
     interface Stream {
-        /** Most streams only send. */
-        default void onMessage(ByteBuf message) {
+        /** Most streams only send. The bytes are valid only during the call. */
+        default void onMessage(byte[] message, int length) {
             throw HttpError.malformed("this stream takes no messages");
         }
 
@@ -80,10 +81,6 @@ final class WebSocket extends ChannelInboundHandlerAdapter implements ThreadCont
         void onClose();
     }
 
-    private static final WebSocketDecoderConfig FRAMES = WebSocketDecoderConfig.newBuilder()
-            .maxFramePayloadLength(Limits.BODY_BYTES)
-            .closeOnProtocolViolation(false)
-            .build();
     /** An application's close code is this plus the HTTP status of its cause. */
     private static final int CLOSE_CODES = 4000;
 
@@ -215,7 +212,12 @@ final class WebSocket extends ChannelInboundHandlerAdapter implements ThreadCont
         if (subprotocol != null) {
             upgrade.headers().set(HttpHeaderNames.SEC_WEBSOCKET_PROTOCOL, subprotocol);
         }
-        var _ = new WebSocketServerHandshaker13(request.uri(), subprotocol, FRAMES).handshake(channel, upgrade);
+        var _ = new WebSocketServerHandshaker13(request.uri(), subprotocol, Frames.LIMITS) {
+            @Override
+            protected WebSocketFrameDecoder newWebsocketDecoder() {
+                return new Frames(socket.thread.scratch, socket::onPlainMessage);
+            }
+        }.handshake(channel, upgrade);
         channel.pipeline().addLast(socket.new Fragments(), socket);
         // Otherwise a failed write would close the channel, and lose what is unread.
         channel.config().setAutoClose(false).setAutoRead(true);
@@ -250,8 +252,15 @@ final class WebSocket extends ChannelInboundHandlerAdapter implements ThreadCont
 
     /** Closes the socket instead, if the client is too far behind. */
     void send(Json message) {
-        if (!closed) {
+        if (closed) {
+            return;
+        }
+        int length = message.size();
+        if (length > Limits.UNPINGED_BYTES) {
             send(message.copy(channel.alloc()), true);
+        } else if (admits(length)) {
+            pingIfDue(length);
+            queue(message.copyTo(Frames.startText(length, channel.alloc())));
         }
     }
 
@@ -376,21 +385,44 @@ final class WebSocket extends ChannelInboundHandlerAdapter implements ThreadCont
     @Override
     public void channelRead(ChannelHandlerContext context, Object message) {
         try {
-            if (withheld != null) {
-                close(HttpError.malformed(WAIT_FOR_UPGRADE));
-            } else if (!closed && !closing && stream != null && message instanceof WebSocketFrame frame) {
-                heardNanos = thread.nanos();
-                stream.onHeard(allowedSilenceNanos());
-                if (!(frame instanceof CloseWebSocketFrame)) {
-                    stream.onPresent();
-                }
-                onFrame(frame, stream);
+            Stream served = hear(message instanceof CloseWebSocketFrame);
+            if (served != null && message instanceof WebSocketFrame frame) {
+                onFrame(frame, served);
             }
         } catch (RuntimeException e) {
             close(e);
         } finally {
             ReferenceCountUtil.release(message);
         }
+    }
+
+    private void onPlainMessage(byte[] text, int length) {
+        footprint.onMessage();
+        try {
+            // Bytes that came behind the upgrade are decoded while the socket is still being set up.
+            Stream served = stream == null ? null : hear(false);
+            if (served != null) {
+                onMessage(text, length, served);
+            }
+        } catch (RuntimeException e) {
+            close(e);
+        }
+    }
+
+    /** Notes that a frame has come. Returns the stream, unless frames are no longer served. */
+    private @Nullable Stream hear(boolean isClose) {
+        if (withheld != null) {
+            close(HttpError.malformed(WAIT_FOR_UPGRADE));
+            return null;
+        } else if (closed || closing || stream == null) {
+            return null;
+        }
+        heardNanos = thread.nanos();
+        stream.onHeard(allowedSilenceNanos());
+        if (!isClose) {
+            stream.onPresent();
+        }
+        return stream;
     }
 
     @Override
@@ -480,10 +512,7 @@ final class WebSocket extends ChannelInboundHandlerAdapter implements ThreadCont
         for (boolean isFirst = true; !isLast; isFirst = false) {
             isLast = message.readableBytes() <= frameBytes;
             ByteBuf piece = isLast ? message : message.readRetainedSlice(frameBytes);
-            if (unpingedBytes + piece.readableBytes() > Limits.UNPINGED_BYTES) {
-                queue(nextPing());
-            }
-            unpingedBytes += piece.readableBytes();
+            pingIfDue(piece.readableBytes());
             if (isFirst) {
                 queue(isText ? new TextWebSocketFrame(isLast, 0, piece) : new BinaryWebSocketFrame(isLast, 0, piece));
             } else {
@@ -495,6 +524,13 @@ final class WebSocket extends ChannelInboundHandlerAdapter implements ThreadCont
             unsplitBytes += unpingedBytes;
             queue(nextPing());
         }
+    }
+
+    private void pingIfDue(int nextBytes) {
+        if (unpingedBytes + nextBytes > Limits.UNPINGED_BYTES) {
+            queue(nextPing());
+        }
+        unpingedBytes += nextBytes;
     }
 
     private void onFrame(WebSocketFrame frame, Stream served) {
@@ -520,14 +556,23 @@ final class WebSocket extends ChannelInboundHandlerAdapter implements ThreadCont
                 footprint.outliveChannel(true);
                 confirmCloseIfServed();
             }
-            case TextWebSocketFrame text when !thread.isUtf8(text.content()) -> close(brokenFrame());
             default -> {
-                if (stoppingNanos == NEVER) {
-                    served.onMessage(frame.content());
+                int length = frame.content().readableBytes();
+                frame.content().readBytes(thread.scratch, 0, length);
+                if (frame instanceof TextWebSocketFrame && !thread.isUtf8(thread.scratch, length)) {
+                    close(brokenFrame());
                 } else {
-                    hasDropped = true;
+                    onMessage(thread.scratch, length, served);
                 }
             }
+        }
+    }
+
+    private void onMessage(byte[] message, int length, Stream served) {
+        if (stoppingNanos == NEVER) {
+            served.onMessage(message, length);
+        } else {
+            hasDropped = true;
         }
     }
 
@@ -539,21 +584,28 @@ final class WebSocket extends ChannelInboundHandlerAdapter implements ThreadCont
 
     /** If not, the message is released and the socket closed. */
     private boolean admits(ByteBuf message) {
-        if (footprint.isEvicted()) {
+        boolean isAdmitted = admits(message.readableBytes());
+        if (!isAdmitted) {
             message.release();
+        }
+        return isAdmitted;
+    }
+
+    private boolean admits(int bytes) {
+        if (footprint.isEvicted()) {
             evict();
             return false;
         }
         if (footprint.unsentBytes() > Limits.UNSENT_BYTES) {
-            message.release();
             close(tooSlow());
             return false;
         }
-        footprint.onWrite(message.readableBytes());
+        footprint.onWrite(bytes);
         return true;
     }
 
-    private void queue(WebSocketFrame frame) {
+    /** Takes a frame, or the bytes of one. */
+    private void queue(ReferenceCounted frame) {
         if (!canWrite()) {
             frame.release();
             return;

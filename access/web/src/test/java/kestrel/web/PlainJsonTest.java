@@ -24,6 +24,7 @@ class PlainJsonTest {
             "\"buy\"",
             "\"1.50\"",
             "\"BTC-USD\"");
+    private static final List<String> FLAGS = List.of("true", "false", "\"true\"", "1");
     private static final List<String> DAMAGE = List.of(
             "", " ", "\n", "\f", "0", "-", ".", "e", ",", ":", "\"", "\\", "\\n", "{", "}", "[", "]", "é", "\u007f",
             "null", "true", "[]");
@@ -78,6 +79,26 @@ class PlainJsonTest {
                         .isEqualTo(Fields.parse(json, json.length, true).stream()
                                 .map(PlainJsonTest::describe)
                                 .toList());
+            }
+        }
+        assertThat(read).isBetween(500, 3000);
+    }
+
+    @Test
+    void aBodyAndAResendAreReadAsTheGeneralParserReadsThem() {
+        int read = 0;
+        for (int round = 0; round < 4000; round++) {
+            StringBuilder text = new StringBuilder(object());
+            text.insert(1, "\"resent\":" + FLAGS.get(random.nextInt(FLAGS.size())) + ",");
+            if (random.nextBoolean()) {
+                int at = random.nextInt(text.length() + 1);
+                text.replace(at, at + random.nextInt(2), DAMAGE.get(random.nextInt(DAMAGE.size())));
+            }
+            byte[] json = (round % 10 == 0 ? "[" + text + "]" : text.toString()).getBytes(UTF_8);
+            Fields quick = plain.parseObject(json);
+            if (quick != null) {
+                read++;
+                assertThat(describe(quick)).as(text.toString()).isEqualTo(describe(Fields.ofObject(json)));
             }
         }
         assertThat(read).isBetween(500, 3000);

@@ -26,6 +26,9 @@ public final class MemoryBudget {
     /** Part of a connection's own cost, so that ordinary traffic never takes the lock. */
     public static final long UNMETERED_BYTES = 6 << 10;
 
+    /** A meter may go on counting so much more than is held. Each HTTP request would otherwise take the lock twice. */
+    private static final long KEPT_BYTES = 4 << 10;
+
     /** A connection or a session. It starts as a stranger. */
     public final class Holder {
         private final Runnable onEvicted;
@@ -108,8 +111,8 @@ public final class MemoryBudget {
         /** Says how much is held now. Returns false if the holder has been evicted, by this or earlier. */
         public boolean set(long bytes) {
             long metered = Math.max(0, bytes - UNMETERED_BYTES);
-            // Counting ahead keeps small changes away from the lock.
-            if (metered > countedBytes || metered < countedBytes - countedBytes / 4) {
+            // Counting ahead, and giving back late, keep small changes away from the lock.
+            if (metered > countedBytes || metered < countedBytes - Math.max(countedBytes / 4, KEPT_BYTES)) {
                 long counted = metered + metered / 8;
                 holder.add(counted - countedBytes);
                 countedBytes = counted;

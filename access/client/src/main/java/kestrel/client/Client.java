@@ -52,6 +52,7 @@ public final class Client extends ClientCalls implements Agent {
 
     private final int copyCost;
     private final boolean shared;
+    private final boolean namesPairs;
     private final Runnable wake;
     private final Dialer gateway;
     private final Listings listings;
@@ -106,6 +107,7 @@ public final class Client extends ClientCalls implements Agent {
 
         copyCost = options.copyCost;
         shared = options.shared;
+        namesPairs = options.namesPairs;
         partitions = new Attachments(platform, options);
         attachments = partitions.all;
         outages = new PartitionOutages(attachments);
@@ -197,8 +199,13 @@ public final class Client extends ClientCalls implements Agent {
             unsent.add(Unsent.copyOf(request, tag, Reason.SHARD_RECOVERING));
         } else if (!open.add(request, tag)) {
             return false;
-        } else if (proxy != null) {
-            proxy.onNumbered(attachment.fence(), request, isCopy);
+        } else {
+            if (namesPairs) {
+                open.last().withReadByName();
+            }
+            if (proxy != null) {
+                proxy.onNumbered(attachment.fence(), request, isCopy);
+            }
         }
         wake();
         return true;

@@ -39,7 +39,6 @@ final class Reporter {
     private final ReportListener listener;
     private final Accounts accounts;
     private final boolean promptAnswers;
-    private final boolean namesPairs;
     private final Report report = new Report();
     private final AnswerRun answers = new AnswerRun();
     private final ReportReader events = new ReportReader();
@@ -83,7 +82,6 @@ final class Reporter {
         this.listener = listener;
         this.accounts = accounts;
         promptAnswers = options.promptAnswers;
-        namesPairs = options.namesPairs;
     }
 
     /** Returns whether any request now waits for events that may never come. */
@@ -105,8 +103,7 @@ final class Reporter {
             } else {
 
                 window.close(slot);
-                boolean isOutdated = namesPairs && answers.reason == Reason.PAIR_RELISTED;
-                deny(slot.request, slot.tag, isOutdated ? Reason.NOT_READY : answers.reason);
+                deny(slot.request, slot.tag, answers.reason);
             }
         }
         return forgotten;

@@ -113,6 +113,11 @@ final class Window {
         return put(request, next, tag, State.UNANSWERED, maxCapacity);
     }
 
+    /** The copy of the request that was added last. */
+    Request last() {
+        return ring[index(next - 1)].request;
+    }
+
     /** A closed slot would keep its fields alive until it is reused, for every young collection to copy. */
     void releaseOptions() {
         for (; releasedUpTo >= 0 && releasedUpTo + 1 < next; releasedUpTo++) {

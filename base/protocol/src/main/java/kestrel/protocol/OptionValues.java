@@ -27,7 +27,12 @@ final class OptionValues {
     /** There is some {@link OrderField}. */
     static final int FIELDS = 1 << 12;
 
-    static final int WITH_VALUES = ~(SELF_TRADE | ONCE | STATES_SIDE | STATES_NO_EXPIRY);
+    /** See {@link Request#isReadByName}. It is sent as an origin that no FIX message has, which every release accepts. */
+    static final int BY_NAME = 1 << 13;
+
+    private static final int ORIGIN_OF_BY_NAME = 1;
+
+    static final int WITH_VALUES = ~(SELF_TRADE | ONCE | STATES_SIDE | STATES_NO_EXPIRY | BY_NAME);
     static final int OF_FIX = FIELDS - SEQUENCE;
 
     private static final int SELF_TRADES = SelfTrade.values().length;
@@ -106,7 +111,8 @@ final class OptionValues {
             return;
         }
         long sequence = (flags & SEQUENCE) != 0 ? request.sequence() : 0;
-        long origin = (flags & ORIGIN) != 0 ? Integer.toUnsignedLong(request.origin()) : 0;
+        long mark = (flags & BY_NAME) != 0 ? ORIGIN_OF_BY_NAME : 0;
+        long origin = (flags & ORIGIN) != 0 ? Integer.toUnsignedLong(request.origin()) : mark;
         long check = (flags & NAME_CHECK) != 0 ? Integer.toUnsignedLong(request.nameCheck()) : 0;
         long side = (flags & STATES_SIDE) != 0 ? 1 : 0;
         long noExpiry = (flags & STATES_NO_EXPIRY) != 0 ? 1 : 0;
@@ -135,7 +141,12 @@ final class OptionValues {
             request.withSequence(readNumber(in));
         }
         if (takes(ORIGIN_KEY, in, end)) {
-            request.values(ORIGIN, true).origin = (int) readNumber(in);
+            int origin = (int) readNumber(in);
+            if (origin == ORIGIN_OF_BY_NAME) {
+                request.flags |= BY_NAME;
+            } else {
+                request.values(ORIGIN, true).origin = origin;
+            }
         }
         if (takes(NAME_CHECK_KEY, in, end)) {
             request.values(NAME_CHECK, true).nameCheck = (int) readNumber(in);
@@ -151,7 +162,8 @@ final class OptionValues {
             request.withStatesNoExpiry(readNumber(in) != 0);
         }
         // The highest flag gives the last tag that was taken.
-        int taken = Integer.SIZE - Integer.numberOfLeadingZeros((request.flags & OF_FIX) >>> OWN_FLAG_BITS);
+        int flags = (request.flags & OF_FIX) | (request.has(BY_NAME) ? ORIGIN : 0);
+        int taken = Integer.SIZE - Integer.numberOfLeadingZeros(flags >>> OWN_FLAG_BITS);
         if (in.offset() > end) {
             throw new MalformedException("a field goes beyond its block");
         }

@@ -236,7 +236,7 @@ public final class Request {
 
     /** Whether its options, if it has any, only say which request it is, and which order it means. */
     public boolean isOnlyNamed() {
-        return !has(~(OptionValues.ONCE | OptionValues.LABEL | OptionValues.OF_FIX));
+        return !has(~(OptionValues.ONCE | OptionValues.LABEL | OptionValues.OF_FIX | OptionValues.BY_NAME));
     }
 
     /** Whether such an order has an {@link OrderState} in its reports, and its fills kept by funds. */
@@ -362,6 +362,19 @@ public final class Request {
             ownValues().origin = value;
         }
         return mark(OptionValues.ORIGIN, value != 0);
+    }
+
+    /**
+     * Whether one of the venue's APIs has found its pair by name, and read its decimals on that listing's grid. If the listing has
+     * ended, the fault is the API's, so funds refuses the request where it would reject another.
+     */
+    public boolean isReadByName() {
+        return has(OptionValues.BY_NAME | OptionValues.ORIGIN);
+    }
+
+    /** For a request marked once. A single or mass cancel has no decimals, and needs no such mark. */
+    public Request withReadByName() {
+        return mark(OptionValues.BY_NAME, once() && action != Action.CANCEL && action != Action.MASS_CANCEL);
     }
 
     /**

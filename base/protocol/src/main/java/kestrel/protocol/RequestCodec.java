@@ -191,7 +191,7 @@ public final class RequestCodec {
     }
 
     private int fixFlagsOf(Request request) {
-        return request.flags & (accepted ? OptionValues.TARGET_NAME : OptionValues.OF_FIX);
+        return request.flags & (accepted ? OptionValues.TARGET_NAME : OptionValues.OF_FIX | OptionValues.BY_NAME);
     }
 
     private Fields fieldsOf(Request request) {

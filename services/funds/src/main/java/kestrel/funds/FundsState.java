@@ -50,6 +50,7 @@ import kestrel.funds.splits.StrayOrders;
 import kestrel.funds.transfers.TransferBatches;
 import kestrel.protocol.Listing;
 import kestrel.protocol.Pair;
+import kestrel.protocol.PairState;
 import kestrel.protocol.Phase;
 import kestrel.protocol.Reason;
 import kestrel.protocol.Request;
@@ -221,6 +222,11 @@ public final class FundsState {
     /** Likewise, its first id. */
     public int originOf(int pair) {
         return isListed(pair) ? pairs[pair].origin() : pair;
+    }
+
+    /** Whether an API has read the request before it heard that its pair was relisted. See {@link Request#isReadByName}. */
+    public boolean isReadOnEndedGrid(Request request) {
+        return request.isReadByName() && isListed(request.pair) && pair(request.pair).state() == PairState.RELISTED;
     }
 
     /** Whether this is one half of a split that clients have yet to hear of. What spans partitions would miss the other. */

@@ -177,7 +177,7 @@ class OnceTest extends Story {
 
         assertThat(answers(
                         buy(1, BTC_USD, 0, 0).with(ONCE), buy(2, BTC_USD, 0, 0).with(ONCE)))
-                .containsExactly("not_ready", "pair_relisted");
+                .containsExactly("not_ready", "bad_price");
     }
 
     @Test

@@ -97,13 +97,31 @@ class RelistTest extends Story {
         Request offGrid = Quotes.fail(new Request().quote(ANN, 3, BTC_USD, Ladder.EMPTY), Reason.OFF_TICK);
 
         assertThat(answers(
-                        buy(1, BTC_USD, 10, 0).withOnce(),
-                        buy(2, BTC_USD, 10, 2).withOnce(),
-                        offGrid.withOnce()))
-                .containsOnly("pair_relisted");
+                        buy(1, BTC_USD, 10, 0).withOnce().withReadByName(),
+                        buy(2, BTC_USD, 10, 2).withOnce().withReadByName(),
+                        offGrid.withOnce().withReadByName()))
+                .containsOnly("not_ready");
         assertThat(answers(buy(1, next, 5, 1).withOnce(), buy(2, next, 5, 1).withOnce()))
                 .containsOnly("locked 10");
         answers(new Request().massCancel(ANN, 9, Request.ALL_PAIRS));
+    }
+
+    @Test
+    void aRejectionForTheOldIdHoldsForEveryCopy() {
+        operate(RELIST);
+        int next = venue.listing.pairs().size();
+        assertThat(answers(buy(1, BTC_USD, 10, 2).withOnce())).containsExactly("pair_relisted");
+        Request retry = buy(1, BTC_USD, 10, 2).withOnce();
+        retry.resent = true;
+
+        assertThat(answers(
+                        retry,
+                        buy(1, next, 10, 1).withOnce(),
+                        buy(1, next, 10, 1).withOnce().withReadByName(),
+                        buy(1, BTC_USD, 10, 2).withOnce().withReadByName()))
+                .containsOnly("repeated");
+        var fate = (AccountReply.FateOf) client.ask(new AccountCall.ReadFate(1, ANN, 1, true, 0, 0, Request.ALL_PAIRS));
+        assertThat(fate.fate().reason()).isEqualTo(Reason.PAIR_RELISTED);
     }
 
     @Test

@@ -117,9 +117,9 @@ public final class Statements {
                 && report.reason != Reason.REPEATED
                 && once
                 && !onceIds.contains(id)) {
-            endings.merge(id, report.copy(), Statements::lasting);
+            endings.putIfAbsent(id, report.copy());
         } else if (report.event == Event.DONE && onceIds.contains(id)) {
-            endings.merge(id, report.copy(), Statements::lasting);
+            endings.putIfAbsent(id, report.copy());
         }
         if (report.pairSeq != 0 && report.side != null) {
             onOrderEvent(report, new Place(report.pair, id));
@@ -310,12 +310,6 @@ public final class Statements {
                         && (fate.action() != Action.NEW || isSameEnd(ending.order, fate.order()));
         };
         require(right, told.request + " had the fate " + fate + ", but ended as " + ending);
-    }
-
-    /** A rejection as {@code pair_relisted} leaves its id free, so the first ending on a later listing takes its place. */
-    private static Report lasting(Report first, Report next) {
-        boolean isFreed = first.event == Event.REJECTED && first.reason == Reason.PAIR_RELISTED;
-        return isFreed && next.pair > first.pair ? next : first;
     }
 
     private boolean isSameEnd(@Nullable OrderState reported, OrderState told) {

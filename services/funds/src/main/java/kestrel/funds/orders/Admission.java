@@ -25,7 +25,6 @@ import kestrel.protocol.Listing;
 import kestrel.protocol.OrderField;
 import kestrel.protocol.Outcome;
 import kestrel.protocol.Pair;
-import kestrel.protocol.PairState;
 import kestrel.protocol.Quotes;
 import kestrel.protocol.Reason;
 import kestrel.protocol.Request;
@@ -165,7 +164,7 @@ public final class Admission {
             return state.listsNameOf(request.pair) ? Reason.NOT_READY : state.lag.weigh(Reason.UNKNOWN_PAIR);
         }
         if (isOffAnEarlierGrid(request)) {
-            return Reason.PAIR_RELISTED;
+            return Reason.NOT_READY;
         } else if (request.cancels()) {
             // It has no amounts to misread, and its sender may not have heard of a relisting.
             request.pair = state.latestIdOf(request.pair);
@@ -177,7 +176,7 @@ public final class Admission {
     private boolean isOffAnEarlierGrid(Request request) {
         Outcome verdict = request.action == Action.QUOTE ? Quotes.verdict(request) : null;
         return (verdict == Outcome.OFF_TICK || verdict == Outcome.OFF_LOT || verdict == Outcome.OVERFLOW)
-                && state.pair(request.pair).state() == PairState.RELISTED
+                && state.isReadOnEndedGrid(request)
                 && receipts.repeat(request) == null;
     }
 
@@ -363,10 +362,9 @@ public final class Admission {
 
     /** For a rejection that depends on the moment, and that a repeat must therefore be told of. */
     public Verdict reject(Attachment from, Request request, Reason reason) {
-        // The old listing never returns, so every copy for it gets this answer. One that an API reads on the new grid
-        // must be free to act.
-        boolean isKept = reason != Reason.PAIR_RELISTED;
-        return answerDenied(from, request, isKept ? receipts.keepRejection(from.throttle, request, reason) : reason);
+        boolean isApisFault = reason == Reason.PAIR_RELISTED && request.isReadByName();
+        return answerDenied(
+                from, request, isApisFault ? Reason.NOT_READY : receipts.keepRejection(from.throttle, request, reason));
     }
 
     private Verdict idInUse(Attachment from, Request request, boolean pastBarrier) {

@@ -10,7 +10,6 @@ import kestrel.protocol.Action;
 import kestrel.protocol.History;
 import kestrel.protocol.OrderField;
 import kestrel.protocol.Outcome;
-import kestrel.protocol.PairState;
 import kestrel.protocol.Quotes;
 import kestrel.protocol.Reason;
 import kestrel.protocol.Request;
@@ -125,9 +124,7 @@ public final class RepeatCheck {
             return Reason.NOT_READY;
         }
         // The terms may be right on the grid that the pair has now.
-        boolean isOutdated =
-                state.isListed(request.pair) && state.pair(request.pair).state() == PairState.RELISTED;
-        Reason verdict = isOutdated ? Reason.PAIR_RELISTED : fault;
+        Reason verdict = state.isReadOnEndedGrid(request) ? Reason.NOT_READY : fault;
         if (state.isListed(request.pair) && state.pair(request.pair).hasPredecessor()) {
             Reason repeat = repeat(request);
             return repeat == Reason.REPEATED || repeat == Reason.TOO_OLD ? repeat : verdict;

@@ -17,7 +17,7 @@ The reader wrote none of these changes. It read every test, check, model and pla
 
 `AbsentTimersTest` and `InputFilesTest` have since been restored as the reader advised. The other five stand.
 
-Two changes came later. `Statements` lets a request's first ending on a later listing replace a rejection as `pair_relisted`. A second model reader proposed that form, and found that it follows [a promise that the product now breaks](bugs/order-on-a-new-tick-was-rejected-for-good.md), so it must go with that bug.
+Two changes came later. `Statements` lets a request's first ending on a later listing replace a rejection as `pair_relisted`. A second model reader proposed that form, and found that it follows [a promise that the product now breaks](bugs/order-on-a-new-tick-was-rejected-for-good.md), so it had to go with that bug, and it has gone.
 `PayoutLogTest.custodyPaysNothingThatIsBookedByHand…` raced the restored venue's reading of its witness. That venue is now down while the other pays, and its witness is lost before it returns. It keeps every check, and has had no second reader.
 
 ## Changed with the rules, or as strict

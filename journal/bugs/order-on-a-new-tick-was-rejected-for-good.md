@@ -6,18 +6,19 @@
 
 **Cause.** An API reads decimals by the listing that it knows. Funds saw that the listing had ended, but upheld the fault. FIX did not ask funds at all.
 
-**Fix.** Funds answers `pair_relisted` to any request marked once whose terms were judged by an ended listing, a failed quote included, and keeps no receipt of that answer.
-The APIs' clients turn it into the refusal `not_ready`. FIX now sends an order that is off its grid to funds, as HTTP does.
+**Fix.** The APIs mark their requests (`Request.isReadByName`). Funds refuses a marked request as `not_ready` if its terms were judged by an ended listing, a failed quote included, and so leaves its id free.
+FIX now sends an order that is off its grid to funds, as HTTP does. The mark travels as an origin, which FIX requests have anyway and which 0.7.0 accepts, so it needs no new rules.
+
+**The first fix broke a promise.** It marked nothing: funds answered `pair_relisted` to everyone and kept no receipt, and the APIs turned that into the refusal. Java and binary clients saw a rejection that was not final,
+since a copy for the pair's new id could act. A seed of `WrongElectionsTest` showed it, as `pair_relisted` and then `not_received`, and the checker was loosened for it. Both are undone.
 
 | Not taken | Why |
 |---|---|
 | `not_ready` from funds, for every client | A Java program that keeps the old id would retry for ever |
 | Go by the venue's version in the envelope | The gateway's loop can hear of the relisting before its API's thread does |
-| Mark the APIs' requests, or their sessions | A field takes each HTTP order off the shortest path. Funds of 0.7.0 closes a connection whose `Attach` is longer |
+| Mark the APIs' sessions | Funds of 0.7.0 closes a connection whose `Attach` is longer, and a client does not know which rules are active |
+| Keep every receipt, and let an API's copy pass it | An order that was rejected in Java could then act through HTTP |
 
-**Cost.** A FIX order that is off its grid waits one round trip for its rejection. A request that is rejected as `pair_relisted` has no status, and its id may be used on the new listing.
+**Cost.** A FIX order that is off its grid waits one round trip for its rejection. An HTTP or WebSocket order is up to four bytes longer on its way to funds, and no longer in the log. A gateway of 0.7.0 marks only its FIX requests.
 
-**Open.** That cost breaks a promise to Java and binary clients, which see the rejection: every copy should get the first answer. A seed of `WrongElectionsTest` showed it, as `pair_relisted` and then `not_received`. No request acts twice.
-The old bug hit every API with a wrong final answer, and this one takes a client that sends a rejected id again, so the fix stays. Left to try: keep the receipt, and let only a copy that an API has read by name pass it.
-
-**Test.** `RelistTest` of funds, and `FixRelistTest`.
+**Tests.** `RelistTest` of funds has a case for each side, and both fail if no receipt is kept. `FixRelistTest` has the whole way.

@@ -226,7 +226,9 @@ public final class FundsState {
 
     /** Whether an API has read the request before it heard that its pair was relisted. See {@link Request#isReadByName}. */
     public boolean isReadOnEndedGrid(Request request) {
-        return request.isReadByName() && isListed(request.pair) && pair(request.pair).state() == PairState.RELISTED;
+        return request.isReadByName()
+                && isListed(request.pair)
+                && pair(request.pair).state() == PairState.RELISTED;
     }
 
     /** Whether this is one half of a split that clients have yet to hear of. What spans partitions would miss the other. */

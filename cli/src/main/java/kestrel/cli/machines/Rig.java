@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import kestrel.bench.workload.Message;
 import kestrel.bench.workload.Population;
 import kestrel.bench.workload.Traffic;
@@ -39,17 +40,17 @@ public final class Rig implements IntFunction<long[]>, Supplier<String> {
     private final List<Sender> senders = new ArrayList<>();
     private final Message next = new Message();
 
-    private static final class Sender {
-        final Traffic traffic;
-        final int session;
+    private record Sender(Traffic traffic, List<Session> sessions) {}
+
+    private static final class Session {
+        final int id;
         final RequestRun run = new RequestRun();
         Encoder message = new Encoder();
         int roomInMessage;
         long number;
 
-        Sender(Traffic traffic, int session) {
-            this.traffic = traffic;
-            this.session = session;
+        Session(int id) {
+            this.id = id;
         }
     }
 
@@ -69,9 +70,13 @@ public final class Rig implements IntFunction<long[]>, Supplier<String> {
             }
         }
         TrafficPlan plan = new TrafficPlan(workload, conditions.rate(), seed, 0);
+        int each = Math.max(1, conditions.sessions() / SENDERS);
         for (int i = 0; i < SENDERS; i++) {
-            senders.add(new Sender(new Traffic(people, people.accounts().part(i, SENDERS), plan), i + 1));
-            call(i + 1, new Call.Attach(i + 1, 1, false));
+            List<Session> sessions = IntStream.rangeClosed(i * each + 1, (i + 1) * each)
+                    .mapToObj(Session::new)
+                    .toList();
+            senders.add(new Sender(new Traffic(people, people.accounts().part(i, SENDERS), plan), sessions));
+            sessions.forEach(session -> call(session.id, new Call.Attach(session.id, 1, false)));
         }
     }
 
@@ -92,28 +97,32 @@ public final class Rig implements IntFunction<long[]>, Supplier<String> {
 
     private void runBatch(int size) {
         List<Encoder> messages = new ArrayList<>();
-        senders.forEach(sender -> sender.roomInMessage = 0);
+        List<Session> heard = new ArrayList<>();
         long nowNanos = 0;
         for (int i = 0; i < size; i++) {
             Sender first = senders.getFirst();
             for (Sender other : senders) {
                 first = other.traffic.dueNanos() < first.traffic.dueNanos() ? other : first;
             }
-            if (first.roomInMessage == 0) {
-                first.roomInMessage = conditions.run();
-                first.message = Envelope.write(first.session, KEY, new Encoder());
-                messages.add(first.message);
-                // The rig has every answer by now, but those that wait for results.
-                first.run.start(first.session, 1, Math.max(0, first.number - MachineTimes.TURN), first.message);
-            }
             nowNanos = first.traffic.dueNanos();
             first.traffic.next(next);
+            Session from = first.sessions.get((int) (next.request.account % first.sessions.size()));
+            if (from.roomInMessage == 0) {
+                from.roomInMessage = conditions.run();
+                from.message = Envelope.write(from.id, KEY, new Encoder());
+                messages.add(from.message);
+                heard.add(from);
+                // The rig has every answer by now, but those that wait for results.
+                long unanswered = Math.ceilDiv(MachineTimes.TURN, first.sessions.size());
+                from.run.start(from.id, 1, Math.max(0, from.number - unanswered), from.message);
+            }
             if (next.kind != Message.Kind.READ) {
-                next.request.number = ++first.number;
-                first.roomInMessage--;
-                first.run.write(asSentThroughApi(next.request), first.message);
+                next.request.number = ++from.number;
+                from.roomInMessage--;
+                from.run.write(asSentThroughApi(next.request), from.message);
             }
         }
+        heard.forEach(session -> session.roomInMessage = 0);
         chain.runBatch(messages.stream().map(Encoder::toArray).toList(), nowNanos);
     }
 

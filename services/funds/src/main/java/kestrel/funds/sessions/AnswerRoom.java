@@ -46,7 +46,7 @@ final class AnswerRoom {
         if (isShort() && waiters.now() >= searchAtNanos) {
             searchAtNanos = waiters.now() + SEARCH_GAP_NANOS;
             sessions.slots().stream()
-                    .filter(each -> waiters.now() - heardNanos.get(each.longValue()) >= STALE_NANOS)
+                    .filter(each -> waiters.now() - heardNanos(each) >= STALE_NANOS)
                     .forEach(this::dropAnswers);
         }
         if (isShort() && holdsTooMany(from)) {
@@ -55,6 +55,10 @@ final class AnswerRoom {
         }
         from.requestsTaken += requests;
         return true;
+    }
+
+    long heardNanos(int slot) {
+        return heardNanos.get(slot);
     }
 
     /** Follows a key's requests. It frees more than it must, so that the search is rare. */

@@ -45,6 +45,7 @@ public final class SessionRequests {
 
     private final RequestPipeline pipeline;
     private final AnswerRoom answerRoom;
+    private final SessionPrefetch prefetch;
 
     /** Whether {@link FastPath#canUseFastPath} holds for the rest of the group. */
     private boolean canUseFastPath;
@@ -69,6 +70,7 @@ public final class SessionRequests {
         this.capacity = capacity;
         pipeline = new RequestPipeline(state, recorder.slices, this::decide);
         answerRoom = new AnswerRoom(sessions, recorder, capacity, waiters, this::sendBack);
+        prefetch = new SessionPrefetch(sessions, fences, answerRoom, attachments);
     }
 
     public void attach(Caller caller, Envelope sender, Throttle throttle, Call.Attach attach) {
@@ -198,6 +200,7 @@ public final class SessionRequests {
     }
 
     private void decide(RequestGroup group) {
+        prefetch.fetch(group);
         group.fetch();
         canUseFastPath = fastPath.canUseFastPath(group.requestCount);
         for (int part = 0; part < group.partCount; part++) {

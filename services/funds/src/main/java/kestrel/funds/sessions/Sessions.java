@@ -7,6 +7,7 @@ import java.util.stream.IntStream;
 import kestrel.protocol.Reason;
 import kestrel.protocol.funds.RequestRun;
 import kestrel.state.Invariant;
+import kestrel.state.Lookahead;
 import kestrel.state.Memory;
 import kestrel.state.RecordTable;
 
@@ -139,6 +140,24 @@ public final class Sessions {
         return sessions.find(keyTag, id);
     }
 
+    Lookahead lookahead() {
+        return new Lookahead(sessions);
+    }
+
+    Lookahead blockLookahead() {
+        return new Lookahead(blocks);
+    }
+
+    int lastBlock(int slot) {
+        return (int) sessions.get(slot, LAST_BLOCK);
+    }
+
+    /** Reads the place that the session's next answer is likely to take. The result means nothing. */
+    long peekAtNextAnswer(int slot) {
+        int block = lastBlock(slot);
+        return block == NONE ? 0 : blocks.get(block, placeOf(highest(slot) + 1));
+    }
+
     public long keyTag(int slot) {
         return sessions.keyA(slot);
     }
@@ -257,7 +276,7 @@ public final class Sessions {
         if (number > highest(slot) && number - RequestRun.WINDOW > sessions.get(slot, FLOOR)) {
             forget(slot, number - RequestRun.WINDOW);
         }
-        int last = (int) sessions.get(slot, LAST_BLOCK);
+        int last = lastBlock(slot);
         latestSlot = slot;
         latestIndex = number >> BLOCK_SHIFT;
         latestBlock = last != NONE && blocks.keyB(last) == latestIndex ? last : openBlock(slot, latestIndex);

@@ -53,6 +53,8 @@ final class BinaryConnection implements Connection.Listener, Caller, ReportSink 
     private @Nullable ReportFrame frame;
     /** Its slot in {@link DeferredAnswers}. */
     private int deferredAnswer = DeferredAnswers.NONE;
+    /** When it last had an answer deferred, until a report follows. */
+    private long deferredNanos = DeferredAnswers.NEVER;
     /** What the meter was last told, and the part of that which is not unsent frames. */
     private long countedBytes;
 
@@ -132,6 +134,7 @@ final class BinaryConnection implements Connection.Listener, Caller, ReportSink 
         if (mayDeferAnswer()) {
             deferredAnswer = api.deferredAnswers.tryDefer(this, api.out, headerBytes);
             if (deferredAnswer != DeferredAnswers.NONE) {
+                deferredNanos = api.deferredAnswers.sinceNanos(deferredAnswer);
                 return;
             }
         }
@@ -167,6 +170,10 @@ final class BinaryConnection implements Connection.Listener, Caller, ReportSink 
 
     @Override
     public void endEntry() {
+        if (deferredNanos != DeferredAnswers.NEVER) {
+            api.deferredAnswers.onReport(deferredNanos);
+            deferredNanos = DeferredAnswers.NEVER;
+        }
         send(finishEntry());
         sendNews();
         dropEntry();

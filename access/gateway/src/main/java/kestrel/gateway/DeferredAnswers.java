@@ -14,10 +14,20 @@ import org.jspecify.annotations.Nullable;
  */
 final class DeferredAnswers implements Agent {
     static final int NONE = -1;
-    /** The longest wait, for a result that is late or that the connection does not follow. */
-    static final long WAIT_NANOS = 2_000_000;
+    static final long NEVER = Long.MIN_VALUE;
 
-    /** Up to one acknowledgement in this time leaves at once, so a quiet gateway defers none. */
+    // Bounds of the wait for a result that is late, or that the connection does not follow.
+    static final long LEAST_WAIT_NANOS = 2_000_000;
+    static final long MOST_WAIT_NANOS = 20_000_000;
+
+    // These steps make the wait settle where one result in twenty is late.
+    private static final long STEP_NANOS = 1000;
+    private static final int STEPS_IF_LATE = 19;
+
+    /** A report that comes so long after an acknowledgement is taken for the result of something else. */
+    private static final long UNRELATED_NANOS = 4 * MOST_WAIT_NANOS;
+
+    /** While acknowledgements come no more often than this, all leave at once. */
     private static final long PROMPT_GAP_NANOS = 200_000;
 
     private static final int PROMPT_BURST = 16;
@@ -26,9 +36,9 @@ final class DeferredAnswers implements Agent {
 
     private static final int SLOTS = 8192;
 
-    // A ring, in the order of the deadlines. A slot that has been sent has no owner.
+    // A ring, oldest first. A slot that has been sent has no owner.
     private final @Nullable BinaryConnection[] owners = new BinaryConnection[SLOTS];
-    private final long[] deadlines = new long[SLOTS];
+    private final long[] sinceNanos = new long[SLOTS];
     private final byte[] lengths = new byte[SLOTS];
     private final byte[] frames = new byte[SLOTS * SLOT_BYTES];
     private long first;
@@ -37,6 +47,7 @@ final class DeferredAnswers implements Agent {
     private final AnswerRun answers = new AnswerRun();
     private final Decoder view = new Decoder();
     private long nowNanos;
+    private long waitNanos = LEAST_WAIT_NANOS;
     private long promptUntilNanos = Long.MIN_VALUE / 2;
 
     /**
@@ -50,17 +61,36 @@ final class DeferredAnswers implements Agent {
                 || !onlyAccepts(view.wrap(frame.array(), messageOffset, frame.size() - messageOffset))) {
             return NONE;
         }
-        if (promptUntilNanos <= nowNanos) {
-            promptUntilNanos =
-                    Math.max(promptUntilNanos, nowNanos - PROMPT_BURST * PROMPT_GAP_NANOS) + PROMPT_GAP_NANOS;
+        boolean isQuiet = promptUntilNanos <= nowNanos;
+        long burstNanos = PROMPT_BURST * PROMPT_GAP_NANOS;
+        promptUntilNanos =
+                Math.clamp(promptUntilNanos, nowNanos - burstNanos, nowNanos + burstNanos) + PROMPT_GAP_NANOS;
+        if (isQuiet) {
             return NONE;
         }
         int slot = slotOf(end++);
         owners[slot] = owner;
-        deadlines[slot] = nowNanos + WAIT_NANOS;
+        sinceNanos[slot] = nowNanos;
         lengths[slot] = (byte) frame.size();
         System.arraycopy(frame.array(), 0, frames, slot * SLOT_BYTES, frame.size());
         return slot;
+    }
+
+    /** When the slot's acknowledgement began to wait. */
+    long sinceNanos(int slot) {
+        return sinceNanos[slot];
+    }
+
+    /**
+     * The first report has come for a connection since one of its acknowledgements began to wait. On one host that takes under a
+     * millisecond, and among separate or busy machines five or more.
+     */
+    void onReport(long deferredNanos) {
+        long lagNanos = nowNanos - deferredNanos;
+        if (lagNanos < UNRELATED_NANOS) {
+            long step = lagNanos >= waitNanos ? STEPS_IF_LATE * STEP_NANOS : -STEP_NANOS;
+            waitNanos = Math.clamp(waitNanos + step, LEAST_WAIT_NANOS, MOST_WAIT_NANOS);
+        }
     }
 
     /** Frees the slot. Its frame is dropped if the connection has closed. */
@@ -77,8 +107,8 @@ final class DeferredAnswers implements Agent {
         for (; first < end; first++) {
             int slot = slotOf(first);
             if (owners[slot] != null) {
-                if (deadlines[slot] > nowNanos) {
-                    return deadlines[slot];
+                if (sinceNanos[slot] + waitNanos > nowNanos) {
+                    return sinceNanos[slot] + waitNanos;
                 }
                 Objects.requireNonNull(owners[slot]).sendDeferredAnswer();
             }

@@ -189,11 +189,48 @@ class CrowdTest {
         rig.run(5);
         rig.backends[0].repliesHeld = false;
         rig.await(() -> !crowd.answered.isEmpty());
-        rig.world.runFor(Duration.ofNanos(DeferredAnswers.WAIT_NANOS / 2));
+        rig.world.runFor(Duration.ofNanos(DeferredAnswers.LEAST_WAIT_NANOS / 2));
         assertThat(crowd.answered).hasSizeLessThan(SIZE / 10).contains(FakeVenue.POOR_ACCOUNT);
 
-        rig.world.runFor(Duration.ofNanos(DeferredAnswers.WAIT_NANOS));
+        rig.world.runFor(Duration.ofNanos(DeferredAnswers.LEAST_WAIT_NANOS));
         assertThat(crowd.answered).hasSize(SIZE).doesNotHaveDuplicates();
+    }
+
+    @Test
+    void theWaitFollowsTheTimeThatResultsTakeWithinItsBounds() {
+        Crowd crowd = onFirstGateway();
+        long id = 0;
+        for (int round = 0; round < 10; round++) {
+            var _ = answeredAheadOfResults(crowd, ++id, 8);
+        }
+        assertThat(answeredAheadOfResults(crowd, ++id, 5)).isLessThan(SIZE / 10);
+
+        for (int round = 0; round < 10; round++) {
+            var _ = answeredAheadOfResults(crowd, ++id, 50);
+        }
+        assertThat(answeredAheadOfResults(crowd, ++id, 25)).isEqualTo(SIZE);
+
+        for (int round = 0; round < 20_000 / SIZE + 10; round++) {
+            var _ = answeredAheadOfResults(crowd, ++id, 1);
+        }
+        assertThat(answeredAheadOfResults(crowd, ++id, 5)).isEqualTo(SIZE);
+    }
+
+    /** Each client sends an order, whose result comes so long after its answer. Returns how many had heard that by then. */
+    private int answeredAheadOfResults(Crowd crowd, long id, int lagMillis) {
+        crowd.answered.clear();
+        rig.backends[0].reportsHeld = true;
+        rig.backends[0].repliesHeld = true;
+        IntStream.rangeClosed(1, SIZE).forEach(account -> crowd.buy(account, id));
+        rig.run(5);
+        rig.backends[0].repliesHeld = false;
+        rig.await(() -> !crowd.answered.isEmpty());
+        rig.run(lagMillis);
+        int early = crowd.answered.size();
+        rig.backends[0].reportsHeld = false;
+        rig.run(10);
+        assertThat(crowd.answered).hasSize(SIZE);
+        return early;
     }
 
     @Test
@@ -202,7 +239,7 @@ class CrowdTest {
         rig.backends[0].reportsHeld = true;
         for (int account = 1; account <= 100; account++) {
             crowd.buy(account, 1);
-            rig.world.runFor(Duration.ofNanos(DeferredAnswers.WAIT_NANOS));
+            rig.world.runFor(Duration.ofNanos(DeferredAnswers.LEAST_WAIT_NANOS));
             assertThat(crowd.answered).hasSize(account);
         }
     }

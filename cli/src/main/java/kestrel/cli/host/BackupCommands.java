@@ -137,7 +137,7 @@ public final class BackupCommands {
         @Override
         public void run() {
             long untilStamp = until == null ? Long.MAX_VALUE : PeriodOptions.stamp("--until", until);
-            ArchivedBackups.open(source, untilStamp, from -> restore(from, untilStamp));
+            ArchivedBackups.open(source, archives, untilStamp, from -> restore(from, untilStamp));
         }
 
         private void restore(Path from, long untilStamp) {

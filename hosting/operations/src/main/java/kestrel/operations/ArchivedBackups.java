@@ -136,8 +136,12 @@ public final class ArchivedBackups {
         }
     }
 
-    /** Gives the work a backup's folder: the one that is named, or the latest sound one before a stamp in the archive that is named. */
-    public static void open(Path named, long beforeStamp, Consumer<Path> work) {
+    /**
+     * Gives the work a backup's folder: the one that is named, or the latest sound one before a stamp in the archive that is named.
+     *
+     * @param others further archives, which may have what a backup leaves to its own
+     */
+    public static void open(Path named, List<Path> others, long beforeStamp, Consumer<Path> work) {
         if (Files.notExists(named)
                 || Files.exists(named.resolve(Manifest.FILE))
                 || Files.exists(named.resolve("log"))) {
@@ -164,7 +168,7 @@ public final class ArchivedBackups {
         }
         for (Item item : early) {
             boolean isDone = inFolder(place, shelf, item, backup -> {
-                Optional<String> damage = BackupCheck.damage(backup);
+                Optional<String> damage = BackupCheck.damage(backup, others);
                 damage.ifPresentOrElse(
                         why -> Progress.say("passing over " + item.path() + ": " + why), () -> work.accept(backup));
                 return damage.isEmpty();

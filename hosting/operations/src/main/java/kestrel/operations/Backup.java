@@ -427,6 +427,10 @@ public final class Backup {
             prefix.tail().stream()
                     .filter(held -> held.stamp() <= stamp)
                     .forEach(held -> sink.take(held.stamp(), new Decoder().wrap(held.payload()), held.after()));
+            if (ordered != null && ordered.position(input) > files.end().position()) {
+                throw new CommandException(
+                        "the order log has taken more of " + service + " than was copied, so nothing was saved");
+            }
             parts.addFirst(new Manifest.Part(service, withSnapshot.contains(service), from, filesStart, files.end()));
         }
         return feedback;

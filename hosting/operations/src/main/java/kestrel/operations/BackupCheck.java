@@ -2,7 +2,9 @@ package kestrel.operations;
 
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.stream.IntStream;
 import kestrel.cluster.ArchivePlace;
@@ -21,6 +23,7 @@ import kestrel.log.SnapshotHeader;
 import kestrel.pipeline.Store;
 import kestrel.pipeline.spec.ServiceNames;
 import kestrel.pipeline.stream.LaneCursors;
+import kestrel.platform.Disk;
 import kestrel.protocol.MalformedException;
 import kestrel.runtime.FolderDisk;
 
@@ -32,10 +35,37 @@ final class BackupCheck {
 
     /** Why the backup in a folder cannot be restored, whatever the archives hold of what follows it. */
     static Optional<String> damage(Path backup) {
-        try {
+        return damage(backup, List.of());
+    }
+
+    /** The same for a restore that is also given these archives. If one of them is no archive it throws, since the backup is not to blame. */
+    static Optional<String> damage(Path backup, List<Path> named) {
+        return failureOf(() -> requireSound(FolderEdits.saved(backup))).or(() -> {
             ClusterFolder saved = FolderEdits.saved(backup);
-            Manifest manifest = requireSound(saved);
-            new BackedUpFunds(backup, rootOf(saved), ArchivePlace.notedIn(saved).values()).requireArchived(manifest);
+            Map<String, Disk> given = named.isEmpty() ? Map.of() : ArchivePlace.toReplayAfter(saved, named);
+            return failureOf(() -> {
+                Manifest manifest = Manifest.read(backup, rootOf(saved));
+                new BackedUpFunds(
+                                backup,
+                                rootOf(saved),
+                                archivesFor(saved, manifest, given).values())
+                        .requireArchived(manifest);
+            });
+        });
+    }
+
+    /** Those in which a restore looks for what a backup leaves out. An archive that is not to be replayed still has what came before. */
+    static Map<String, Disk> archivesFor(ClusterFolder saved, Manifest manifest, Map<String, Disk> replayed) {
+        Map<String, Disk> known = new LinkedHashMap<>(replayed);
+        if (replayed.isEmpty() || manifest.isInArchive()) {
+            known.putAll(ArchivePlace.notedIn(saved));
+        }
+        return known;
+    }
+
+    private static Optional<String> failureOf(Runnable check) {
+        try {
+            check.run();
             return Optional.empty();
         } catch (CommandException | ForeignDataException | UncheckedIOException e) {
             return Optional.of(String.valueOf(e.getMessage()));

@@ -5,7 +5,6 @@ import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Instant;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -86,11 +85,7 @@ public final class Restore {
         saved = FolderEdits.saved(backup);
         root = new Folder(new FolderDisk(backup), "", saved.file().id());
         manifest = BackupCheck.requireSound(saved);
-        // An archive that is not to be replayed still has what came before.
-        Map<String, Disk> known = new LinkedHashMap<>(archives);
-        if (archives.isEmpty() || manifest.isInArchive()) {
-            known.putAll(ArchivePlace.notedIn(saved));
-        }
+        Map<String, Disk> known = BackupCheck.archivesFor(saved, manifest, archives);
         backedUpFunds = new BackedUpFunds(backup, root, known.values());
         backedUpFunds.requireArchived(manifest);
         record = new EarlierRecord(manifest, saved.file(), new InheritanceFile(saved).overEach(known));

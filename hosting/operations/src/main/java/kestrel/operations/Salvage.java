@@ -12,6 +12,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.LongConsumer;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -86,6 +87,9 @@ public final class Salvage {
     /** The order log's stamps for the batches with transfers that a damaged partition still has. */
     private final Set<Long> survivingTransfers = new HashSet<>();
 
+    /** The latest in any funds log when the command began. The sound logs go on past it, but with no client's request. */
+    private final long lastStamp;
+
     /** Whether the lanes have had their latest input from the order log. */
     private boolean isOrdered;
 
@@ -93,6 +97,11 @@ public final class Salvage {
     private long cut = Long.MAX_VALUE;
 
     public Salvage(Site site) {
+        this(site, site::survey);
+    }
+
+    /** @param surveys each asks all processes afresh, and they may answer in any order */
+    public Salvage(Site site, Supplier<ClusterSurvey> surveys) {
         this.site = site;
         List<String> gateways = site.folder.members(Role.GATEWAY).stream()
                 .map(ProcessSpec::name)
@@ -109,12 +118,12 @@ public final class Salvage {
                     .findFirst()
                     .map(service -> "no process that runs " + service + " answers");
         });
-        survey = site.survey();
-        wiring = survey.wiring();
-        derived = new DerivedLogs(site, survey);
+        SoundLogs sound = new SoundLogs(site, surveys);
+        ClusterSurvey first = sound.latest();
+        wiring = first.wiring();
         try {
             for (int partition : wiring.groups()) {
-                prefixes.add(examine(partition));
+                prefixes.add(examine(first, partition));
             }
             if (damaged.isEmpty()) {
                 throw new CommandException("every funds partition has a leader, so there is nothing to force");
@@ -125,6 +134,13 @@ public final class Salvage {
                 throw new CommandException(
                         "stop the gateways first, or the other partitions go on acknowledging what would be lost");
             }
+            lastStamp = lastStampIn(first);
+            List<Integer> soundGroups = sound.groups();
+            sound.closeAt(lastStamp);
+            soundGroups.forEach(
+                    group -> prefixes.set(wiring.groups().indexOf(group), new Prefix(sound.end(group), List.of())));
+            survey = sound.latest();
+            derived = new DerivedLogs(site, survey);
             if (wiring.hasOrderLog()) {
                 damaged.replaceAll(one -> one.partition() == ClusterSpec.ORDER ? one : withOrdered(one));
                 compareOrderLog();
@@ -173,15 +189,17 @@ public final class Salvage {
 
     /** Nothing that is kept is later. */
     private long keptStamp() {
+        return Math.min(cut, lastStamp);
+    }
+
+    private long lastStampIn(ClusterSurvey first) {
         LongStream committed = wiring.groups().stream()
-                .mapToLong(partition -> Backup.furthest(survey, ServiceNames.funds(partition))
+                .mapToLong(partition -> Backup.furthest(first, ServiceNames.funds(partition))
                         .status()
                         .watermark());
-        return Math.min(
-                cut,
-                LongStream.concat(committed, damaged.stream().mapToLong(Damaged::lastStamp))
-                        .max()
-                        .orElseThrow());
+        return LongStream.concat(committed, damaged.stream().mapToLong(Damaged::lastStamp))
+                .max()
+                .orElseThrow();
     }
 
     /** Up to this, every partition's log is known to have committed. */
@@ -189,13 +207,13 @@ public final class Salvage {
         return damaged.stream().mapToLong(Damaged::commitStamp).min().orElseThrow();
     }
 
-    private Prefix examine(int partition) {
+    private Prefix examine(ClusterSurvey first, int partition) {
         String service = ServiceNames.funds(partition);
-        ClusterSurvey.Copy best = Backup.furthest(survey, service);
-        if (Site.leader(survey, partition).isPresent()) {
+        ClusterSurvey.Copy best = Backup.furthest(first, service);
+        if (Site.leader(first, partition).isPresent()) {
             return new Prefix(best.status().end(), List.of());
         }
-        List<String> holders = survey.copies(service).stream()
+        List<String> holders = first.copies(service).stream()
                 .filter(copy -> copy.status().end() > 0)
                 .map(ClusterSurvey.Copy::process)
                 .toList();
@@ -267,8 +285,8 @@ public final class Salvage {
                         .filter(copy -> copy.partition() == one.partition() && copy.start() >= own.end())
                         .forEach(copy -> graft(copy, own.end(), tail)));
         prefixes.set(one.partition(), new Prefix(own.end(), tail));
-        long lastStamp = tail.isEmpty() ? one.lastStamp() : tail.getLast().stamp();
-        return new Damaged(one.partition(), one.survivor(), one.commitStamp(), lastStamp);
+        long endStamp = tail.isEmpty() ? one.lastStamp() : tail.getLast().stamp();
+        return new Damaged(one.partition(), one.survivor(), one.commitStamp(), endStamp);
     }
 
     /** Puts a batch in the place of all that follows its start, unless the tail has it or does not lead to it. */
@@ -449,18 +467,14 @@ public final class Salvage {
     }
 
     private void listLane(int lane) {
-        if (cut == Long.MAX_VALUE) {
-            keptLaneEnds.put(lane, derived.laneEnd(lane));
-            return;
-        }
         keptLaneEnds.put(lane, derived.laneStart(lane));
-        BegunWork kept = lane < wiring.shards()
+        BegunWork kept = cut != Long.MAX_VALUE && lane < wiring.shards()
                 ? new ShardAtCut(site, survey, prefixes, cut).begunWork(lane, keptStamp())
                 : new BegunWork();
         derived.readLane(lane, (stamp, entry, after) -> {
-            if (stamp <= cut) {
+            if (stamp <= keptStamp()) {
                 keptLaneEnds.put(lane, after.position());
-            } else if (lane < wiring.shards() || isKnownOnlyFromLane(stamp)) {
+            } else if (stamp > cut && (lane < wiring.shards() || isKnownOnlyFromLane(stamp))) {
                 listed.computeIfAbsent(lane, _ -> new HashSet<>()).add(stamp);
                 if (lane < wiring.shards()) {
                     losses.addResults(stamp, entry, kept);
@@ -490,11 +504,13 @@ public final class Salvage {
     /** Finds where the cut falls in a funds log, and lists what follows it and has reached no lane. */
     private void listFunds(int partition) {
         int group = wiring.groups().get(partition);
-        Cursor start = derived.snapshot(ServiceNames.funds(group), cut).output();
+        Cursor start = derived.snapshot(ServiceNames.funds(group), keptStamp()).output();
         keptEnds.add(start.position());
         Backup.Sink sink = (stamp, payload, after) -> {
-            if (stamp <= cut) {
+            if (stamp <= keptStamp()) {
                 keptEnds.set(partition, after.position());
+            }
+            if (stamp <= cut) {
                 return;
             }
             long laneStamp = orderedAt.getOrDefault(stamp, stamp);
@@ -518,9 +534,11 @@ public final class Salvage {
             return IntStream.rangeClosed(0, wiring.shards())
                     .allMatch(lane -> header.input(lane).position() <= keptLaneEnds.getOrDefault(lane, 0L));
         }
-        return service.startsWith("funds-")
-                || IntStream.range(0, prefixes.size())
-                        .allMatch(partition -> isKept(partition, wiring.inputCursor(0, header, partition)));
+        return IntStream.range(0, prefixes.size())
+                .allMatch(input -> ServiceNames.isFunds(service)
+                        ? !service.equals(ServiceNames.funds(wiring.groups().get(input)))
+                                || header.output().position() <= keptEnds.get(input)
+                        : isKept(input, wiring.inputCursor(0, header, input)));
     }
 
     private boolean isKept(int input, Cursor cursor) {

@@ -53,9 +53,18 @@ class BackupCostTest {
 
         Path left = archive.resolve("funds-0")
                 .resolve(FolderDisk.readOnly(archive).list("funds-0").get(2));
+        Path other = files.resolve("other");
+        try (Stream<Path> tree = Files.walk(archive)) {
+            for (Path file : tree.toList()) {
+                Files.copy(file, other.resolve(archive.relativize(file)));
+            }
+        }
         Path away = Files.move(left, files.resolve("away"));
         assertThat(Invocation.of("restore", "--from=" + archive).err())
                 .contains("passing over", "leaves part of the log of funds-0 to its archive");
+        assertThat(Invocation.of("restore", "--from=" + archive, "--archive=" + other)
+                        .output())
+                .contains("holds everything acknowledged");
         Files.move(away, left);
 
         Invocation.in(files.resolve("new"), "restore", "--from=" + archive).output();

@@ -8,14 +8,23 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
+import kestrel.audit.ClusterSurvey;
+import kestrel.audit.RemoteCluster;
 import kestrel.cli.Invocation;
 import kestrel.cli.input.OrderFile;
 import kestrel.cluster.ClusterFolder;
 import kestrel.cluster.DurableFiles;
 import kestrel.cluster.FolderEdits;
+import kestrel.operations.Salvage;
+import kestrel.operations.Site;
+import kestrel.pipeline.health.ProcessStatus;
+import kestrel.pipeline.spec.ClusterSpec;
 import kestrel.pipeline.spec.ProcessSpec;
+import kestrel.pipeline.spec.ServiceNames;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -201,6 +210,52 @@ class BackupTest {
             assertThat(restored.succeed("trades")).isEqualTo(all).contains("-USD,1,");
             restored.succeed("audit");
         }
+    }
+
+    @Test
+    void aForcedRecoveryKeepsOneHistoryThoughASoundPartitionAnswersBeforeTheOrderLog() {
+        String all;
+        try (TestCluster cluster = new TestCluster(files.resolve("old"), "--partitions=2", NO_RECORD)) {
+            cluster.upAndFund();
+            cluster.trade(200);
+            all = cluster.succeed("trades");
+            loseDisks(cluster, List.of("funds-3", "funds-4"));
+
+            try (Site site = new Site(cluster.handle, Duration.ofMinutes(3));
+                    RemoteCluster remote = new RemoteCluster(cluster.folder.spec())) {
+                Salvage salvage = new Salvage(site, () -> surveyWithEarlyAnswers(remote));
+                assertThat(salvage.losses().rows()).isEmpty();
+                salvage.write(files.resolve("saved"));
+            }
+        }
+        try (TestCluster restored = restore("saved", "restored")) {
+            assertThat(restored.succeed("trades")).isEqualTo(all);
+            restored.succeed("audit");
+        }
+    }
+
+    /** Partition 0 commits more, and the order log takes that, between the answers of that partition's members and all others. */
+    private static ClusterSurvey surveyWithEarlyAnswers(RemoteCluster remote) {
+        ClusterSurvey before = remote.survey();
+        List<Integer> sound = List.of(0, ClusterSpec.ORDER);
+        long later = 1
+                + sound.stream()
+                        .flatMap(each -> before.copies(ServiceNames.funds(each)).stream())
+                        .mapToLong(copy -> copy.status().watermark())
+                        .max()
+                        .orElseThrow();
+        TestCluster.await(() -> remote.inspect(inspector -> {
+                    inspector.demand(later);
+                    return true;
+                })
+                && remote.survey().committedStamp(sound) >= later);
+        ClusterSurvey after = remote.survey();
+        Map<String, ProcessStatus> answers = new HashMap<>(after.processes());
+        before.wiring()
+                .spec()
+                .members(0)
+                .forEach(member -> answers.compute(member, (_, _) -> before.processes().get(member)));
+        return new ClusterSurvey(after.wiring(), answers);
     }
 
     @Test

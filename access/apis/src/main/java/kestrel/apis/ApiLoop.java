@@ -34,6 +34,7 @@ public final class ApiLoop implements Agent {
     private final ClientGroup clients;
     private final BugNotes bugs;
     private final ArrayDeque<Runnable> endOfTurn = new ArrayDeque<>();
+    private final FairTurns turns;
     private final Set<Channel> channels = new HashSet<>();
     private final ArrivalQueue arrivals = new ArrivalQueue();
 
@@ -42,6 +43,7 @@ public final class ApiLoop implements Agent {
         this.loop = loop;
         clients = new ClientGroup(loop);
         bugs = new BugNotes(loop);
+        turns = new FairTurns(loop::nanos);
     }
 
     public ApiServers apis() {
@@ -76,13 +78,19 @@ public final class ApiLoop implements Agent {
         endOfTurn.add(task);
     }
 
+    /** For work that a client can make as much of as it likes. See {@link FairTurns#add}. */
+    public void inTurn(FairTurns.Work work) {
+        turns.add(work);
+    }
+
     @Override
     public long step(long nowNanos) {
         // Tasks may offer requests, and clients may make tasks, so the clients get their step between two rounds.
         runWaitingTasks();
+        turns.run();
         long dueNanos = clients.step(nowNanos);
         dueNanos = Math.min(dueNanos, arrivals.step(nowNanos));
-        return runWaitingTasks() ? nowNanos : dueNanos;
+        return runWaitingTasks() || turns.isWaiting() ? nowNanos : dueNanos;
     }
 
     /** Registers an accepted socket once its turn has come, after {@code prepare}. It closes one whose turn does not come. */
@@ -98,6 +106,11 @@ public final class ApiLoop implements Agent {
                     var _ = register(channel);
                     ApiServers.shut(channel);
                 });
+    }
+
+    /** See {@link EventLoop#workedNanos}. */
+    long workedNanos() {
+        return loop.workedNanos();
     }
 
     ChannelFuture register(Channel channel) {

@@ -34,8 +34,8 @@ import org.jspecify.annotations.Nullable;
  * try another. All else, an API's classes and threads included, is left to its first connection. Safe from any thread.
  */
 public final class ApiServers implements AutoCloseable {
-    /** Threads for an API whose connections are independent of each other. */
-    public static final int THREADS = Math.clamp(Runtime.getRuntime().availableProcessors() / 3, 1, 6);
+    /** Threads for each API. Any one of them may carry all of a gateway's traffic, so it may use the cores that the gateway's loop leaves. */
+    public static final int THREADS = Math.clamp(Runtime.getRuntime().availableProcessors() - 1, 1, 6);
 
     /** To pass a report on takes about 24 times as long as to copy it in the gateway's loop, and the threads share that. */
     private static final int COPY_COST = Math.ceilDiv(24, THREADS);

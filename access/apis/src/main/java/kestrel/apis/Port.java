@@ -17,15 +17,15 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import kestrel.platform.Address;
 import kestrel.platform.MemoryBudget;
 import kestrel.runtime.OpenFiles;
 import kestrel.runtime.Transport;
 import org.jspecify.annotations.Nullable;
 
-/** One API's listening socket. It deals connections to the API's threads in turn, starting them as needed. */
+/** One API's listening socket. It deals connections to the API's threads by their load, starting them as needed. */
 final class Port extends ChannelInboundHandlerAdapter {
     private static final int BACKLOG = 16_384;
     private static final long ACCEPT_RETRY_MILLIS = 250;
@@ -39,20 +39,19 @@ final class Port extends ChannelInboundHandlerAdapter {
 
     private final ApiServers apis;
     private final String name;
-    private final int threadCount;
     private final Supplier<ApiServer> maker;
     private final Channel server = Transport.best().newServerSocket();
     private final List<ApiLoop> loops = new ArrayList<>();
     private final List<HandshakeWatch> watches = new ArrayList<>();
-    private final AtomicInteger connections = new AtomicInteger();
+    private final List<ThreadLoad> loads;
     private @Nullable ApiLoop acceptor;
     private @Nullable ApiServer api;
-    private int next;
+    private long measuredNanos;
 
     Port(ApiServers apis, String name, int threadCount, Supplier<ApiServer> maker) {
         this.apis = apis;
         this.name = name;
-        this.threadCount = threadCount;
+        loads = Stream.generate(ThreadLoad::new).limit(threadCount).toList();
         this.maker = maker;
     }
 
@@ -86,7 +85,7 @@ final class Port extends ChannelInboundHandlerAdapter {
     @Override
     public void channelRead(ChannelHandlerContext context, Object accepted) {
         Channel channel = (Channel) accepted;
-        if (connections.get() >= MAX_SOCKETS) {
+        if (loads.stream().mapToInt(ThreadLoad::connections).sum() >= MAX_SOCKETS) {
             channel.unsafe().closeForcibly();
             return;
         }
@@ -127,13 +126,14 @@ final class Port extends ChannelInboundHandlerAdapter {
             channel.unsafe().closeForcibly();
             return;
         }
+        // Threads that have not started are all alike, so the first of them is chosen.
+        int next = ThreadLoad.indexOfLightest(loads);
         if (next == loops.size()) {
-            loops.add(apis.startThread(name + "-" + next).loop());
-            watches.add(new HandshakeWatch(name, loops.getLast().platform()));
+            startThread();
         }
+        ThreadLoad load = loads.get(next);
         ApiLoop loop = loops.get(next);
         HandshakeWatch watch = watches.get(next);
-        next = (next + 1) % threadCount;
         channel.config()
                 .setAllocator(PooledByteBufAllocator.DEFAULT)
                 .setRecvByteBufAllocator(
@@ -153,8 +153,26 @@ final class Port extends ChannelInboundHandlerAdapter {
                 protocol.accept(registered, loop);
             }
         };
-        connections.incrementAndGet();
-        var _ = channel.closeFuture().addListener(_ -> connections.decrementAndGet());
+        load.onDealt();
+        var _ = channel.closeFuture().addListener(_ -> load.onClosed());
         loop.post(() -> loop.admitInTurn(channel, () -> channel.pipeline().addLast(handlers)));
+    }
+
+    private void startThread() {
+        loops.add(apis.startThread(name + "-" + loops.size()).loop());
+        watches.add(new HandshakeWatch(name, loops.getLast().platform()));
+        if (loops.size() == 1 && loads.size() > 1) {
+            var _ = server.eventLoop()
+                    .scheduleWithFixedDelay(
+                            this::measure, ThreadLoad.PERIOD_MILLIS, ThreadLoad.PERIOD_MILLIS, TimeUnit.MILLISECONDS);
+        }
+    }
+
+    private void measure() {
+        long passedNanos = loops.getFirst().platform().nanos() - measuredNanos;
+        measuredNanos += passedNanos;
+        for (int i = 0; i < loops.size(); i++) {
+            loads.get(i).onMeasured(loops.get(i).workedNanos(), passedNanos);
+        }
     }
 }

@@ -4,6 +4,7 @@ import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import kestrel.apis.ApiLoop;
 import kestrel.apis.Directory;
+import kestrel.apis.FairTurns;
 import kestrel.apis.Login;
 import kestrel.client.Client;
 import kestrel.client.ClientOptions;
@@ -27,6 +28,9 @@ public interface ApiThread {
 
     /** Runs the task once, after this turn's reads. */
     void atEndOfTurn(Runnable task);
+
+    /** Runs the work a slice at a time, in turn with other connections', until it returns false. */
+    void inTurn(FairTurns.Work work);
 
     void after(Duration delay, Runnable task);
 

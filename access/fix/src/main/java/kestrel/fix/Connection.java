@@ -89,15 +89,15 @@ public final class Connection {
         }
     }
 
-    void read() {
-        read(Integer.MAX_VALUE);
+    boolean read() {
+        return read(Integer.MAX_VALUE, NEVER);
     }
 
     /**
      * Hands on whole messages for as long as they are wanted, and stops reading while too many wait. Returns whether it
-     * stopped at the limit.
+     * stopped at the limit or at that time, which it looks at only after a message.
      */
-    boolean read(int limit) {
+    boolean read(int limit, long untilNanos) {
         int left = limit;
         try {
             for (; left > 0 && !deaf && (session == null || session.isListening()); left--) {
@@ -114,6 +114,7 @@ public final class Connection {
                 }
                 deadlineNanos = NEVER;
                 onFrame(frame);
+                left = thread.platform().nanos() < untilNanos ? left : 1;
             }
             left = readAhead(left);
         } catch (Oversized e) {

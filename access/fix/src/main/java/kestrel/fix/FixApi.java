@@ -10,6 +10,7 @@ import java.util.concurrent.TimeUnit;
 import kestrel.apis.ApiLoop;
 import kestrel.apis.ApiServer;
 import kestrel.apis.Directory;
+import kestrel.apis.FairTurns;
 import kestrel.apis.Login;
 import kestrel.client.Client;
 import kestrel.client.ClientOptions;
@@ -66,6 +67,11 @@ public final class FixApi implements ApiServer {
         @Override
         public void atEndOfTurn(Runnable task) {
             loop.atEndOfTurn(task);
+        }
+
+        @Override
+        public void inTurn(FairTurns.Work work) {
+            loop.inTurn(work);
         }
 
         /** Netty would swallow what a timer throws. At the end of a turn, it is heard of. */

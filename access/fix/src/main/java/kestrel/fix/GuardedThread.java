@@ -3,6 +3,7 @@ package kestrel.fix;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import kestrel.apis.Directory;
+import kestrel.apis.FairTurns;
 import kestrel.apis.Login;
 import kestrel.client.Client;
 import kestrel.client.ClientException;
@@ -108,6 +109,18 @@ final class GuardedThread implements ApiThread {
     @Override
     public void atEndOfTurn(Runnable task) {
         thread.atEndOfTurn(() -> run(task));
+    }
+
+    @Override
+    public void inTurn(FairTurns.Work work) {
+        thread.inTurn(sliceNanos -> {
+            try {
+                return !broken && work.runFor(sliceNanos);
+            } catch (RuntimeException e) {
+                onBug(e);
+                return false;
+            }
+        });
     }
 
     @Override

@@ -91,13 +91,16 @@ final class Outbound {
         afterLogonSeq = first < logonSeq ? first : 0;
     }
 
-    /** Returns whether there is more to send at once. */
-    boolean pump() {
+    /** Writes at least once, however late it is. Returns whether there is more to send at once. */
+    boolean pump(long untilNanos) {
         ClientSocket socket = connection.socket;
         // Only what has been sent is confirmed, so a trim that passes this place takes no message with it.
         unsent.moveTo(Math.max(position(), sessionStore.start()));
         for (int left = WRITES_PER_TURN; left > 0 && hasWork() && socket.isWritable(); left--) {
             write(socket);
+            if (context.nanos() >= untilNanos) {
+                break;
+            }
         }
         return hasWork() && socket.isWritable();
     }

@@ -11,6 +11,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
+import kestrel.apis.FairTurns;
 import kestrel.apis.Stall;
 import kestrel.client.Client;
 import kestrel.client.ClientException;
@@ -71,7 +72,7 @@ final class Session implements SessionContext, Inbound.Listener {
     private final SessionOpener opener;
     private final Heartbeats heartbeats;
     private final ReadAhead readAhead = new ReadAhead();
-    private final Runnable turn = this::work;
+    private final FairTurns.Work turn = this::work;
     private Stage stage = Stage.OPENING;
     private @Nullable Parts parts;
     /** A Logon on the open session, whose reset waits for the requests before it to be decided. */
@@ -309,7 +310,7 @@ final class Session implements SessionContext, Inbound.Listener {
     public void wake() {
         if (!awake) {
             awake = true;
-            thread.atEndOfTurn(turn);
+            thread.inTurn(turn);
         }
     }
 
@@ -320,7 +321,8 @@ final class Session implements SessionContext, Inbound.Listener {
                 onFailure(failure);
             } else if (stage != Stage.OVER) {
                 sequel.accept(value);
-                work();
+                // If each reply brought a slice of its own, a session would get one for every block on its way.
+                wake();
             }
         }));
     }
@@ -454,23 +456,19 @@ final class Session implements SessionContext, Inbound.Listener {
         });
     }
 
-    private void work() {
-        // Whatever this turn's work wakes, it also does.
-        awake = true;
-        boolean more = parts != null && stage != Stage.OVER && stage != Stage.OPENING && work(parts);
-        awake = false;
-        if (more) {
-            wake();
-        }
+    /** The session stays awake meanwhile, since whatever this work wakes, it also does. */
+    private boolean work(long sliceNanos) {
+        awake = parts != null && stage != Stage.OVER && stage != Stage.OPENING && work(parts, sliceNanos);
+        return awake;
     }
 
-    /** Returns whether there is more to do at once. */
-    private boolean work(Parts open) {
+    /** Sending and reading get half of the slice each. Returns whether there is more to do at once. */
+    private boolean work(Parts open, long sliceNanos) {
         MessageStore store = open.store;
         open.venue.writeAhead.release();
         long position = open.outbound.position();
-        boolean more = connection.socket.isOpen() && resetting == null && open.outbound.pump();
-        more |= connection.read(stage == Stage.OPEN ? MESSAGES_PER_TURN : Integer.MAX_VALUE);
+        boolean more = connection.socket.isOpen() && resetting == null && open.outbound.pump(nanos() + sliceNanos / 2);
+        more |= stage == Stage.OPEN ? connection.read(MESSAGES_PER_TURN, nanos() + sliceNanos / 2) : connection.read();
         if (!connection.socket.isOpen()) {
             store.delivery.onEnded(open.outbound.nextSeq());
         }

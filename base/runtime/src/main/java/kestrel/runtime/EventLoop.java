@@ -4,6 +4,7 @@ import io.netty.channel.EventLoopGroup;
 import io.netty.channel.ManualIoEventLoop;
 import io.netty.util.concurrent.FastThreadLocalThread;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
@@ -78,6 +79,7 @@ public final class EventLoop implements Platform, AutoCloseable {
 
     private final Options options;
     private final long startNanos = System.nanoTime();
+    private final long threadId = Thread.currentThread().threadId();
     private final ManualIoEventLoop netty;
     private final SocketNetwork network;
     private final List<ThreadWorker> workers = new ArrayList<>();
@@ -255,6 +257,11 @@ public final class EventLoop implements Platform, AutoCloseable {
     @Override
     public void collectGarbage() {
         Collector.collectAll();
+    }
+
+    /** The processor time that the loop's thread has used, without what it spent polling. Safe from any thread. */
+    public long workedNanos() {
+        return ManagementFactory.getThreadMXBean().getThreadCpuTime(threadId) - lingeredNanos.get();
     }
 
     /** Says that no other busy process of the cluster runs on this host. Call it before any offload thread is made. */

@@ -18,6 +18,7 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import kestrel.apis.Directory;
+import kestrel.apis.FairTurns;
 import kestrel.apis.Login;
 import kestrel.client.Client;
 import kestrel.client.ClientGroup;
@@ -54,6 +55,7 @@ final class FixGateway implements Agent, ApiThread {
     private final Function<String, ClientOptions> options;
 
     private final ClientGroup clients;
+    private final FairTurns turns;
     private final Wire wire = new Wire();
     private final SessionQuotas seats;
     private final ArrayDeque<Runnable> endOfTurn = new ArrayDeque<>();
@@ -70,6 +72,7 @@ final class FixGateway implements Agent, ApiThread {
         this.node = node;
         this.options = options;
         clients = new ClientGroup(platform);
+        turns = new FairTurns(platform::nanos);
         node.onVenue(venue -> {
             if (directory == null) {
                 platform.network().listen(new Address(name, PORT), Socket::new);
@@ -112,8 +115,9 @@ final class FixGateway implements Agent, ApiThread {
             endOfTurn.add(timers.remove().task);
         }
         runWaitingTasks();
+        turns.run();
         long dueNanos = clients.step(nowNanos);
-        return runWaitingTasks() ? nowNanos : Math.min(dueNanos, timers.isEmpty() ? IDLE : timers.element().dueNanos);
+        return runWaitingTasks() || turns.isWaiting() ? nowNanos : Math.min(dueNanos, timers.isEmpty() ? IDLE : timers.element().dueNanos);
     }
 
     @Override
@@ -146,6 +150,11 @@ final class FixGateway implements Agent, ApiThread {
     @Override
     public void atEndOfTurn(Runnable task) {
         endOfTurn.add(task);
+    }
+
+    @Override
+    public void inTurn(FairTurns.Work work) {
+        turns.add(work);
     }
 
     @Override

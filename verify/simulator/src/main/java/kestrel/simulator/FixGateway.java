@@ -117,7 +117,9 @@ final class FixGateway implements Agent, ApiThread {
         runWaitingTasks();
         turns.run();
         long dueNanos = clients.step(nowNanos);
-        return runWaitingTasks() || turns.isWaiting() ? nowNanos : Math.min(dueNanos, timers.isEmpty() ? IDLE : timers.element().dueNanos);
+        return runWaitingTasks() || turns.isWaiting()
+                ? nowNanos
+                : Math.min(dueNanos, timers.isEmpty() ? IDLE : timers.element().dueNanos);
     }
 
     @Override

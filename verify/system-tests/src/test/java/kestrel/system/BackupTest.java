@@ -254,7 +254,8 @@ class BackupTest {
         before.wiring()
                 .spec()
                 .members(0)
-                .forEach(member -> answers.compute(member, (_, _) -> before.processes().get(member)));
+                .forEach(member ->
+                        answers.compute(member, (_, _) -> before.processes().get(member)));
         return new ClusterSurvey(after.wiring(), answers);
     }
 

@@ -54,7 +54,7 @@ public final class Run implements AutoCloseable {
     private final Settings settings;
     private final Population population;
     private final Origin origin;
-    private final PlacedOrders placed;
+    private final PlacedOrders placed = new PlacedOrders();
     private final Checker checker;
     private final Generators load;
     private final Summary summary = new Summary();
@@ -90,9 +90,8 @@ public final class Run implements AutoCloseable {
                 settings.connectionCount(),
                 settings.spin,
                 settings.guestPairs > 0);
-        ApiEndpoints endpoints = target.entrance(settings.api);
-        placed = endpoints.placed;
         if (settings.fleet == null) {
+            ApiEndpoints endpoints = target.entrance(settings.api);
             load = new Load(plan, 0, plan.threads(), target::clientOptions, endpoints, origin);
             long spoolBytes = settings.checkLater ? Runtime.getRuntime().maxMemory() : 0;
             checker = new ParallelChecker(Terms.pairs(listing), settings.checkerThreadCount(), spoolBytes);
@@ -329,7 +328,7 @@ public final class Run implements AutoCloseable {
         Closing closing = new Closing(state, placed::asSent);
         load.call(closing::list);
         load.disconnect();
-        placed.collectTraded();
+        load.forEachTradedFixOrder(placed::addTraded);
         target.readTrades(trade -> placed.asSent(trade, () -> origin.renumber(trade, closing::ledgerTrade)));
         judge(state.verdict());
         figure("listings_checked_after_ms", (System.nanoTime() - sinceNanos) / 1_000_000);

@@ -95,7 +95,6 @@ public final class Settings {
                         || connectionCount() % (threadCount() * api.each().size()) == 0,
                 "with several APIs, --connections must be a multiple of their number times the threads");
         require(fleet == null || !checkLater, "--check-later is for a run that sends from this machine");
-        require(fleet == null || !api.each().contains(ApiKind.FIX), "--generators cannot send through FIX");
         require(workload != Workload.QUOTES || api == ApiKind.BINARY, "--workload quotes uses only the binary API");
         require(!stages || api == ApiKind.BINARY, "--stages times only the binary API");
         require(

@@ -7,6 +7,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.LongStream;
+import kestrel.bench.Timeline.Backlog;
 import kestrel.bench.Timeline.Spell;
 import kestrel.protocol.Decoder;
 import kestrel.protocol.Encoder;
@@ -149,6 +150,8 @@ public final class Summary {
         latencies.forEach((name, latency) -> fields.put(name + "_us", latency.fields()));
         fields.putAll(figures);
         fields.put("slow_spells", longestSpells());
+        fields.put("backlogs", longestBacklogs());
+        fields.put("results_by_second", timeline.resultsBySecond());
         fields.put("p50_us_by_second", timeline.microsBySecond(0.5));
         fields.put("p99_us_by_second", timeline.microsBySecond(0.99));
         fields.put("max_us_by_second", timeline.microsBySecond(1));
@@ -185,6 +188,9 @@ public final class Summary {
         counts.put(
                 "longest_slow_ms",
                 timeline.spells().stream().mapToLong(Spell::millis).max().orElse(0));
+        counts.put(
+                "longest_backlog_ms",
+                timeline.backlogs().stream().mapToLong(Backlog::millis).max().orElse(0));
         counts.put("seconds", Math.round(elapsedNanos / 1e7) / 100.0);
         return counts;
     }
@@ -199,6 +205,18 @@ public final class Summary {
                         "for_ms", spell.millis(),
                         "refused", spell.refusals(),
                         "slowest_ms", spell.slowestMillis())))
+                .toList();
+    }
+
+    private List<Map<String, Long>> longestBacklogs() {
+        return timeline.backlogs().stream()
+                .sorted(Comparator.comparingLong(backlog -> -backlog.millis()))
+                .limit(LISTED_SPELLS)
+                .sorted(Comparator.comparingLong(Backlog::fromMillis))
+                .<Map<String, Long>>map(backlog -> new TreeMap<>(Map.of(
+                        "at_ms", backlog.fromMillis(),
+                        "for_ms", backlog.millis(),
+                        "most_waiting", backlog.mostWaiting())))
                 .toList();
     }
 

@@ -15,9 +15,14 @@ public final class Timeline {
 
     private static final int BUCKETS = 25 << STEP_BITS;
     private static final int REFUSALS = BUCKETS;
+    /** Counts the results that came during the slot, whenever their requests were due. */
+    private static final int FINISHED = BUCKETS + 1;
 
     /** A stretch in which requests were refused, or p99 was over twice its usual value. */
     public record Spell(long fromMillis, long millis, long slowestMillis, long refusals) {}
+
+    /** A stretch in which more requests were waiting than fall due in a slot, on average. */
+    public record Backlog(long fromMillis, long millis, long mostWaiting) {}
 
     private final List<int[]> slots = new ArrayList<>();
 
@@ -27,6 +32,7 @@ public final class Timeline {
         int shift = Long.SIZE - 1 - STEP_BITS - Long.numberOfLeadingZeros(micros);
         int bucket = (shift << STEP_BITS) + (int) (micros >> shift) - (1 << STEP_BITS);
         slotAt(dueNanos)[Math.min(bucket, BUCKETS - 1)]++;
+        slotAt(dueNanos + waitedNanos)[FINISHED]++;
     }
 
     public void refusal(long dueNanos) {
@@ -56,9 +62,35 @@ public final class Timeline {
         return spells;
     }
 
+    /** In the order of time. A request that never had a result is not counted. */
+    public List<Backlog> backlogs() {
+        long[] due = dueSlots().stream().mapToLong(Timeline::results).toArray();
+        double limit = Arrays.stream(due).average().orElse(0);
+        List<Backlog> backlogs = new ArrayList<>();
+        long waiting = 0;
+        for (int i = 0; i < slots.size(); i++) {
+            boolean goesOn = waiting > limit;
+            waiting += results(slots.get(i)) - slots.get(i)[FINISHED];
+            if (goesOn || waiting > limit) {
+                Backlog before = goesOn ? backlogs.removeLast() : new Backlog((long) i * SLOT_MILLIS, 0, 0);
+                backlogs.add(new Backlog(
+                        before.fromMillis, before.millis + SLOT_MILLIS, Math.max(before.mostWaiting, waiting)));
+            }
+        }
+        return backlogs;
+    }
+
+    /** How many results came in each second. */
+    List<Long> resultsBySecond() {
+        return slots.stream()
+                .gather(Gatherers.windowFixed(1000 / SLOT_MILLIS))
+                .map(second -> second.stream().mapToLong(slot -> slot[FINISHED]).sum())
+                .toList();
+    }
+
     /** For each second, the time within which this share of its requests had their results, to an eighth. */
     List<Long> microsBySecond(double share) {
-        return slots.stream()
+        return dueSlots().stream()
                 .gather(Gatherers.windowFixed(1000 / SLOT_MILLIS))
                 .map(second -> {
                     int[] sum = new int[BUCKETS];
@@ -87,21 +119,34 @@ public final class Timeline {
         }
     }
 
+    /** Without those at the end in which only results came. */
+    private List<int[]> dueSlots() {
+        int count = slots.size();
+        while (count > 0 && results(slots.get(count - 1)) == 0) {
+            count--;
+        }
+        return slots.subList(0, count);
+    }
+
     private int[] slotAt(long dueNanos) {
         return slot((int) (dueNanos / (SLOT_MILLIS * 1_000_000L)));
     }
 
     private int[] slot(int index) {
         while (slots.size() <= index) {
-            slots.add(new int[BUCKETS + 1]);
+            slots.add(new int[FINISHED + 1]);
         }
         return slots.get(index);
     }
 
+    /** Of the requests that were due in the slot. */
+    private static long results(int[] slot) {
+        return Arrays.stream(slot, 0, BUCKETS).asLongStream().sum();
+    }
+
     /** The upper end of the bucket that holds this share of the slot's results, or zero if it has none. */
     private static long nanosAt(int[] slot, double share) {
-        long left = (long)
-                Math.ceil(share * Arrays.stream(slot, 0, BUCKETS).asLongStream().sum());
+        long left = (long) Math.ceil(share * results(slot));
         int bucket = -1;
         while (left > 0) {
             left -= slot[++bucket];

@@ -2,6 +2,7 @@ package kestrel.bench;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import kestrel.bench.Timeline.Backlog;
 import kestrel.bench.Timeline.Spell;
 import kestrel.protocol.Decoder;
 import kestrel.protocol.Encoder;
@@ -27,5 +28,29 @@ class TimelineTest {
         one.add(new Decoder().wrap(sent));
 
         assertThat(one.spells()).containsExactly(new Spell(500, 400, 62, 1), new Spell(2000, 100, 3, 1));
+    }
+
+    @Test
+    void aBacklogLastsFromAStallUntilItsRequestsHaveBeenWorkedOff() {
+        Timeline timeline = new Timeline();
+        // One request a millisecond. Nothing is answered from 1 s to 1.5 s, and then two a millisecond.
+        for (long due = 0; due < 3000; due++) {
+            long doneMillis = due < 1000 ? due : Math.max(due, 1500 + (due - 1000) / 2);
+            timeline.result(due * MILLI, (doneMillis - due) * MILLI);
+        }
+
+        assertThat(timeline.backlogs()).containsExactly(new Backlog(1100, 800, 500));
+        assertThat(timeline.resultsBySecond()).containsExactly(1000L, 1000L, 1000L);
+    }
+
+    @Test
+    void aBacklogThatOutlastsTheTrafficIsTimedToItsEnd() {
+        Timeline timeline = new Timeline();
+        for (long due = 0; due < 1000; due++) {
+            timeline.result(due * MILLI, 2 * due * MILLI);
+        }
+
+        assertThat(timeline.backlogs()).containsExactly(new Backlog(100, 2600, 666));
+        assertThat(timeline.microsBySecond(0.5)).hasSize(1);
     }
 }

@@ -16,6 +16,7 @@ import kestrel.bench.Run;
 import kestrel.bench.Settings;
 import kestrel.bench.Summary;
 import kestrel.bench.Target;
+import kestrel.bench.api.ApiKind;
 import kestrel.bench.fleet.CheckerHost;
 import kestrel.bench.fleet.Fleet;
 import kestrel.bench.fleet.Generator;
@@ -69,7 +70,22 @@ class FleetTest {
                     .isLessThan(6000);
             assertThat(figures.get("checked_reads").asLong()).isPositive();
 
+            members = members(scratch, address, 0);
+            settings.api = ApiKind.ALL;
+            settings.warmUp = Duration.ZERO;
+            settings.ramp = false;
+            Summary all = Bench.run(new Target(scratch.cluster()), settings, Duration.ofSeconds(1));
+            members.forEach(CompletableFuture::join);
+
+            assertThat(all.violations).isZero();
+            assertThat(all.trades).isPositive();
+            assertThat(List.of("binary", "websocket", "fix", "http"))
+                    .allSatisfy(api -> assertThat(all.latency("result_" + api).count()).isPositive());
+
             members = members(scratch, address, 2);
+            settings.api = ApiKind.BINARY;
+            settings.warmUp = Duration.ofSeconds(3);
+            settings.ramp = true;
             settings.fleet = new Fleet.Plan(address, GENERATORS, 2, 2);
             Path gift = Files.writeString(files.resolve("gift.csv"), "account,asset,amount\n5,USD,0.00000001\n");
             try (Run run = new Run(new Target(scratch.cluster()), settings)) {

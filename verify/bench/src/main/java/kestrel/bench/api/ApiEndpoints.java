@@ -8,9 +8,13 @@ import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import java.net.InetSocketAddress;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import java.util.function.LongConsumer;
 import javax.net.ssl.SSLException;
 import kestrel.client.Markets;
 import kestrel.cluster.ClusterFolder;
@@ -31,18 +35,20 @@ import org.jspecify.annotations.Nullable;
 public final class ApiEndpoints {
     private static final int IDS_PER_MICROSECOND = 4;
 
-    public final PlacedOrders placed;
     public final Credential key;
 
     final Markets markets;
     final Long2ObjectHashMap<Pair> pairsByWord;
     private final ApiKind api;
+    private final List<ClOrdIds> fixSessions;
+    private final Map<Address, SilenceWatch.Pulse> pulses;
     private final List<ProcessSpec> gateways;
     private final @Nullable SslContext tls;
 
     public ApiEndpoints(ApiKind api, ClusterFolder folder, List<ProcessSpec> gateways, Listing listing) {
         this.api = api;
-        placed = new PlacedOrders();
+        fixSessions = new CopyOnWriteArrayList<>();
+        pulses = new ConcurrentHashMap<>();
         this.gateways = gateways;
         key = folder.operator();
         markets = new Markets(listing);
@@ -53,7 +59,8 @@ public final class ApiEndpoints {
     private ApiEndpoints(ApiEndpoints other, Credential key) {
         this.key = key;
         api = other.api;
-        placed = other.placed;
+        fixSessions = other.fixSessions;
+        pulses = other.pulses;
         gateways = other.gateways;
         markets = other.markets;
         pairsByWord = other.pairsByWord;
@@ -78,6 +85,21 @@ public final class ApiEndpoints {
         return api == ApiKind.BINARY
                 ? 0
                 : TimeUnit.MILLISECONDS.toMicros(System.currentTimeMillis()) * IDS_PER_MICROSECOND;
+    }
+
+    /** Call it once the sessions have ended. */
+    public void forEachTradedFixOrder(LongConsumer action) {
+        fixSessions.forEach(session -> session.forEachTraded(action));
+    }
+
+    ClOrdIds newFixSession() {
+        ClOrdIds session = new ClOrdIds();
+        fixSessions.add(session);
+        return session;
+    }
+
+    SilenceWatch.Pulse pulseOf(Address gateway) {
+        return pulses.computeIfAbsent(gateway, _ -> new SilenceWatch.Pulse());
     }
 
     /** One of the endpoints of each gateway that has it. */

@@ -1,9 +1,9 @@
 package kestrel.bench.api;
 
 import java.util.HexFormat;
+import java.util.function.LongConsumer;
 import kestrel.client.TextBuffer;
 import kestrel.protocol.TextIds;
-import org.agrona.collections.Long2LongHashMap;
 import org.agrona.collections.LongArrayList;
 
 /**
@@ -54,8 +54,8 @@ public final class ClOrdIds {
         return isOwn(order) ? hashOf(order) : order;
     }
 
-    void addTradedTo(Long2LongHashMap byOrderId) {
-        traded.forEachOrderedLong(order -> byOrderId.put(hashOf(order), order));
+    void forEachTraded(LongConsumer action) {
+        traded.forEachOrderedLong(action);
     }
 
     /** Also takes a ClOrdID that is a decimal number. */

@@ -10,7 +10,8 @@ import kestrel.runtime.EventLoop;
 /**
  * What a sending thread gives one of its clients.
  *
- * @param number counts the run's connections; the client starts on that gateway, modulo their number
+ * @param number no other connection of the run has it
+ * @param gateway the one on which the client starts, modulo their number
  * @param accounts whose requests it sends and whose reports it takes
  * @param binary connects through the client library, with these accounts and this listener
  * @param reader a client that gets no reports, for what an API has no message for
@@ -19,6 +20,7 @@ import kestrel.runtime.EventLoop;
 public record ClientContext(
         EventLoop loop,
         int number,
+        int gateway,
         Accounts.Slice accounts,
         ReportListener listener,
         Supplier<Client> binary,

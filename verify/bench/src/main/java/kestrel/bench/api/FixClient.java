@@ -36,10 +36,9 @@ import org.jspecify.annotations.Nullable;
 
 /** A FIX initiator that fails over as a stock one does: to the next address, with its sequence numbers intact. */
 final class FixClient implements ApiClient {
-    private static final long TICK_MILLIS = 20;
-    private static final long PROBE_NANOS = 200_000_000;
-    private static final long SILENCE_NANOS = 1_000_000_000;
-    private static final long LOGON_NANOS = 10_000_000_000L;
+    private static final long REDIAL_MILLIS = 20;
+    private static final int CONNECT_WATCHES = 20;
+    private static final int LOGON_WATCHES = 200;
     private static final long HEARTBEAT_SECONDS = 30;
     /** The gateway starts on a burst while the rest is written. */
     private static final int BYTES_PER_WRITE = 8 << 10;
@@ -57,6 +56,7 @@ final class FixClient implements ApiClient {
     private final ArrayDeque<Sent> unanswered = new ArrayDeque<>();
     private final CompletableFuture<Boolean> whenReady = new CompletableFuture<>();
     private final Map<String, CompletableFuture<Boolean>> syncs = new LinkedHashMap<>();
+    private final SilenceWatch silence = new SilenceWatch();
     private final Future<?> ticker;
 
     /** Gives the values of {@link #received}. */
@@ -69,12 +69,13 @@ final class FixClient implements ApiClient {
     private String state = "connecting";
     private boolean loggedOn;
     private boolean askedForGap;
-    private boolean probing;
+    private int logonWatches;
     private long dials;
     private long logons;
     private long nextOut = 1;
     private long nextIn = 1;
-    private long heardNanos;
+    private long lostNanos;
+    private long longestOutageNanos;
 
     FixClient(ApiEndpoints entrance, ClientContext seat) {
         this.entrance = entrance;
@@ -82,9 +83,10 @@ final class FixClient implements ApiClient {
         addresses = entrance.addresses(Endpoints::fix);
         name = "bench-" + seat.number();
         requests = new OpenRequests(seat.listener(), _ -> {});
-        ids = entrance.placed.newSession();
+        ids = entrance.newFixSession();
         reports = new FixReports(entrance.markets, ids, requests::tell);
-        ticker = seat.loop().netty().scheduleWithFixedDelay(this::tick, 0, TICK_MILLIS, TimeUnit.MILLISECONDS);
+        ticker = seat.loop().netty().scheduleWithFixedDelay(this::watch, 0, SilenceWatch.WATCH_MILLIS, TimeUnit.MILLISECONDS);
+        dialIn(0);
     }
 
     @Override
@@ -140,6 +142,11 @@ final class FixClient implements ApiClient {
     }
 
     @Override
+    public long longestOutageNanos() {
+        return longestOutageNanos;
+    }
+
+    @Override
     public String describe() {
         return "FIX session " + name + ": " + state;
     }
@@ -161,27 +168,48 @@ final class FixClient implements ApiClient {
         }
     }
 
-    private void tick() {
-        long silentNanos = System.nanoTime() - heardNanos;
-        if (channel == null) {
-            heardNanos = System.nanoTime();
-            Address address = addresses.get((int) ((seat.number() + dials++) % addresses.size()));
-            channel = entrance.dial(seat, address, new Handler()).channel();
-        } else if (!channel.isOpen()
-                || silentNanos > (!loggedOn ? LOGON_NANOS : probing ? SILENCE_NANOS : Long.MAX_VALUE)) {
+    private void dial() {
+        if (ticker.isCancelled()) {
+            return;
+        }
+        Address address = addresses.get((int) ((seat.gateway() + dials++) % addresses.size()));
+        silence.follow(entrance.pulseOf(address));
+        logonWatches = 0;
+        Channel dialled = entrance.dial(seat, address, new Handler()).channel();
+        channel = dialled;
+        var _ = dialled.closeFuture().addListener(_ -> {
+            if (dialled.equals(channel)) {
+                hangUp();
+            }
+        });
+    }
+
+    private void dialIn(long millis) {
+        var _ = seat.loop().netty().schedule(this::dial, millis, TimeUnit.MILLISECONDS);
+    }
+
+    private void watch() {
+        if (loggedOn) {
+            switch (silence.watch(true, System.nanoTime())) {
+                case PROBE -> testRequest("probe");
+                case LEAVE -> hangUp();
+                case WAIT -> {}
+            }
+        } else if (channel != null && ++logonWatches > (channel.isActive() ? LOGON_WATCHES : CONNECT_WATCHES)) {
             hangUp();
-        } else if (loggedOn && !probing && silentNanos > PROBE_NANOS) {
-            probing = true;
-            heardNanos = System.nanoTime();
-            testRequest("probe");
         }
     }
 
+    /** Goes on to the next gateway, unless the session has ended. */
     private void hangUp() {
-        if (channel != null) {
-            var _ = channel.close();
+        Channel last = channel;
+        if (last == null) {
+            return;
         }
         channel = null;
+        var _ = last.close();
+        lostNanos = loggedOn ? System.nanoTime() : lostNanos;
+        dialIn(loggedOn ? 0 : REDIAL_MILLIS);
         loggedOn = false;
         flush();
     }
@@ -206,7 +234,9 @@ final class FixClient implements ApiClient {
         char type = message.type();
         if (type == FIX44MsgTypes.Logon) {
             loggedOn = true;
-            logons++;
+            if (logons++ > 0) {
+                longestOutageNanos = Math.max(longestOutageNanos, System.nanoTime() - lostNanos);
+            }
             state = "logged on";
             whenReady.complete(true);
             syncs.keySet().forEach(this::testRequest);
@@ -274,9 +304,6 @@ final class FixClient implements ApiClient {
             throw new IllegalStateException(describe());
         }
         hangUp();
-        if (why.startsWith("not_ready")) {
-            tick();
-        }
     }
 
     private void resend(long first) {
@@ -389,8 +416,9 @@ final class FixClient implements ApiClient {
         public void channelRead(ChannelHandlerContext context, Object bytes) {
             framer.add((ByteBuf) bytes);
             ((ByteBuf) bytes).release();
-            heardNanos = System.nanoTime();
-            probing = false;
+            if (context.channel().equals(channel)) {
+                silence.onHeard(System.nanoTime());
+            }
             try {
                 for (ByteBuffer frame; context.channel().equals(channel) && (frame = framer.next()) != null; ) {
                     onMessage(requireNonNull(wire.parse(frame), "the gateway sent a garbled message"));

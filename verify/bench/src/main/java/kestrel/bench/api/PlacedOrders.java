@@ -1,7 +1,5 @@
 package kestrel.bench.api;
 
-import java.util.List;
-import java.util.concurrent.CopyOnWriteArrayList;
 import kestrel.protocol.funds.OpenOrder;
 import kestrel.protocol.ledger.LedgerTrade;
 import org.agrona.collections.Long2LongHashMap;
@@ -14,16 +12,8 @@ import org.agrona.collections.Long2LongHashMap;
 public final class PlacedOrders {
     private static final long NONE = 0;
 
-    private final List<ClOrdIds> sessions = new CopyOnWriteArrayList<>();
     private final ClOrdIds hashing = new ClOrdIds();
     private final Long2LongHashMap traded = new Long2LongHashMap(NONE);
-
-    /** Safe from any thread. */
-    ClOrdIds newSession() {
-        ClOrdIds session = new ClOrdIds();
-        sessions.add(session);
-        return session;
-    }
 
     public OpenOrder asSent(OpenOrder listed) {
         String label = listed.state().label();
@@ -40,9 +30,9 @@ public final class PlacedOrders {
                 listed.firstTradeSeq());
     }
 
-    /** Call it once the sessions have ended, and before {@link #asSent(LedgerTrade, Runnable)}. */
-    public void collectTraded() {
-        sessions.forEach(session -> session.addTradedTo(traded));
+    /** Call it for each FIX order that has traded, before {@link #asSent(LedgerTrade, Runnable)}. */
+    public void addTraded(long order) {
+        traded.put(hashing.hashOf(order), order);
     }
 
     /** The trade has the generator's ids while the action runs. The ledger's reader needs its own back for the next. */

@@ -15,7 +15,6 @@ import io.netty.handler.codec.http.websocketx.WebSocketClientProtocolConfig;
 import io.netty.handler.codec.http.websocketx.WebSocketClientProtocolHandler;
 import io.netty.handler.codec.http.websocketx.WebSocketFrame;
 import java.nio.charset.StandardCharsets;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -58,21 +57,9 @@ final class PrivateStream {
     /** One buffer for all of a thread's streams stays in the processor's cache. */
     private static final ThreadLocal<byte[]> RECEIVED = ThreadLocal.withInitial(() -> new byte[0]);
 
-    /** How many frames all of a thread's streams have had from each gateway. */
-    private static final ThreadLocal<Map<Address, long[]>> FRAMES_HEARD = ThreadLocal.withInitial(HashMap::new);
-
-    private static final long WATCH_MILLIS = 50;
     private static final long IDLE_WATCH_MILLIS = 15_000;
     private static final long LEAST_REDIAL_MILLIS = 10;
     private static final long MOST_REDIAL_MILLIS = 500;
-    /** In watches, so that a pause of this process is not blamed on the gateway. */
-    private static final int BUSY_PING_WATCHES = 2;
-
-    private static final int PONG_WATCHES = 8;
-    private static final int MOST_PONG_WATCHES = 128;
-    /** How long a stream takes what the thread's others hear for a sign of its own gateway's life, as the Java client does. */
-    private static final int VOUCHED_WATCHES = 100;
-
     private static final int HANDSHAKE_WATCHES = 100;
     private static final int HANDSHAKE_BYTES = 1 << 16;
 
@@ -84,6 +71,7 @@ final class PrivateStream {
     private final List<Address> gateways;
     private final String session = UUID.randomUUID().toString();
     private final Map<Long, Call> calls = new LinkedHashMap<>();
+    private final SilenceWatch silence = new SilenceWatch();
     private @Nullable Line line;
     private int gateway;
     private final JsonScanner in = new JsonScanner();
@@ -93,9 +81,6 @@ final class PrivateStream {
     private long lastCallId;
     private long connections;
     private int failures;
-    /** It doubles with each silence, or a crowd that waits for a busy gateway would keep moving. */
-    private int pongWatches = PONG_WATCHES;
-
     private long lostNanos = Long.MAX_VALUE;
     private long longestOutageNanos;
     /** Only a stream that waits for something has a timer, since a thread may have tens of thousands. */
@@ -109,7 +94,7 @@ final class PrivateStream {
         this.codec = codec;
         this.owner = owner;
         gateways = endpoints.addresses(Endpoints::http);
-        gateway = clientContext.number() % gateways.size();
+        gateway = clientContext.gateway() % gateways.size();
         clientContext.loop().post(this::dial);
         var _ = clientContext
                 .loop()
@@ -192,7 +177,7 @@ final class PrivateStream {
     private void watchSoon() {
         if (!watching) {
             watching = true;
-            var _ = clientContext.loop().netty().schedule(this::watch, WATCH_MILLIS, TimeUnit.MILLISECONDS);
+            var _ = clientContext.loop().netty().schedule(this::watch, SilenceWatch.WATCH_MILLIS, TimeUnit.MILLISECONDS);
         }
     }
 
@@ -218,13 +203,10 @@ final class PrivateStream {
         boolean ready;
         boolean heard;
         private boolean upgraded;
-        private int quietWatches;
-        private int unansweredWatches;
-        private final long[] gatewaysFrames = FRAMES_HEARD.get().computeIfAbsent(address(), _ -> new long[1]);
-        private long watchedFrames;
-        private int vouchedWatches;
+        private int handshakeWatches;
 
         Line() {
+            silence.follow(endpoints.pulseOf(address()));
             Accounts.Slice slice = clientContext.accounts();
             String query = "?session=" + session + "&accounts=" + slice.first() + "-" + slice.last()
                     + (cursor.length == 0 ? "" : "&cursor=" + new String(cursor, StandardCharsets.US_ASCII));
@@ -251,30 +233,20 @@ final class PrivateStream {
         /** Returns whether it still waits for anything. */
         boolean watch() {
             boolean waits = !ready || owner.awaitsResults() || !calls.isEmpty();
-            boolean isVouchedFor = upgraded && watchedFrames != gatewaysFrames[0] && vouchedWatches++ < VOUCHED_WATCHES;
-            watchedFrames = gatewaysFrames[0];
-            if (isVouchedFor) {
-                // A crowd that pinged a busy gateway, and then left it, would keep it busy.
-                quietWatches = 0;
-                unansweredWatches = Math.min(unansweredWatches, 1);
-                return waits || unansweredWatches > 0;
-            }
-            if (unansweredWatches > 0 || !upgraded) {
-                if (++unansweredWatches > (upgraded ? pongWatches : HANDSHAKE_WATCHES)) {
-                    problem = address() + " is silent";
-                    pongWatches = Math.min(2 * pongWatches, MOST_PONG_WATCHES);
-                    moveOn();
-                }
-                return true;
-            }
-            if (waits && ++quietWatches > BUSY_PING_WATCHES) {
+            SilenceWatch.Advice advice = upgraded
+                    ? silence.watch(waits, System.nanoTime())
+                    : ++handshakeWatches > HANDSHAKE_WATCHES ? SilenceWatch.Advice.LEAVE : SilenceWatch.Advice.WAIT;
+            if (advice == SilenceWatch.Advice.LEAVE) {
+                problem = address() + " is silent";
+                moveOn();
+            } else if (advice == SilenceWatch.Advice.PROBE) {
                 ping();
             }
-            return waits;
+            return waits || silence.awaitsAnswer();
         }
 
         void ping() {
-            unansweredWatches = Math.max(1, unansweredWatches);
+            silence.onProbed();
             var _ = channel.writeAndFlush(new PingWebSocketFrame());
         }
 
@@ -282,10 +254,7 @@ final class PrivateStream {
         protected void channelRead0(ChannelHandlerContext context, WebSocketFrame frame) {
             upgraded = true;
             heard = true;
-            quietWatches = 0;
-            unansweredWatches = 0;
-            vouchedWatches = 0;
-            watchedFrames = ++gatewaysFrames[0];
+            silence.onHeard(System.nanoTime());
             try {
                 if (line == this && !stopped && frame instanceof TextWebSocketFrame) {
                     onMessage(frame.content());

@@ -13,6 +13,7 @@ enum Command {
     CHECK_STATUS,
     TALLY,
     // Of a generator.
+    PREPARE,
     CONNECT,
     CANCEL,
     TELL_ORIGIN,
@@ -32,6 +33,7 @@ enum Command {
     SUMMARY,
     END_RECORD,
     DISCONNECT,
+    TELL_TRADED,
     // Of both.
     LEAVE
 }

@@ -15,6 +15,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
+import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -54,7 +55,6 @@ public final class Fleet implements Generators {
     public record Plan(Address address, int generators, int checkers, int checkerThreads) {}
 
     private final LoadPlan plan;
-    private final ApiKind api;
     private final Origin origin;
     private final List<Member> members;
     private final List<Member> generators;
@@ -68,7 +68,6 @@ public final class Fleet implements Generators {
     /** Returns once all have joined. */
     public Fleet(Plan fleet, LoadPlan plan, ApiKind api, Target target, Origin origin) {
         this.plan = plan;
-        this.api = api;
         this.origin = origin;
         threadsEach = plan.threads() / fleet.generators();
         String secret = target.folder().spec().secret().get().newest();
@@ -87,6 +86,22 @@ public final class Fleet implements Generators {
             client.complete(new Client(platform, options, _ -> {}));
             return client.join();
         });
+        try {
+            prepare(api);
+        } catch (RuntimeException e) {
+            close();
+            throw e;
+        }
+    }
+
+    /** The check takes in the funding only once every generator's record has begun, and funding may precede the connections. */
+    private void prepare(ApiKind api) {
+        askEach(Command.PREPARE, (index, out) -> {
+            plan.write(out);
+            out.varint((long) index * threadsEach).varint(threadsEach).code(api);
+            check.plan.write(out);
+        });
+        call(own -> own.whenReady().thenApply(_ -> true).orTimeout(Load.PATIENCE.toSeconds(), TimeUnit.SECONDS));
     }
 
     /** The check that the generators record into. */
@@ -101,12 +116,7 @@ public final class Fleet implements Generators {
 
     @Override
     public void awaitConnections() {
-        askEach(Command.CONNECT, (index, out) -> {
-            plan.write(out);
-            out.varint((long) index * threadsEach).varint(threadsEach).code(api);
-            check.plan.write(out);
-        });
-        call(own -> own.whenReady().thenApply(_ -> true).orTimeout(Load.PATIENCE.toSeconds(), TimeUnit.SECONDS));
+        ask(Command.CONNECT);
     }
 
     @Override
@@ -216,6 +226,15 @@ public final class Fleet implements Generators {
             own.endSession();
             return CompletableFuture.completedFuture(true);
         });
+    }
+
+    @Override
+    public void forEachTradedFixOrder(LongConsumer action) {
+        for (Decoder orders : ask(Command.TELL_TRADED)) {
+            while (orders.flag()) {
+                action.accept(orders.varint());
+            }
+        }
     }
 
     @Override

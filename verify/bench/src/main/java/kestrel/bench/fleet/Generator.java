@@ -69,15 +69,15 @@ public final class Generator {
     private void obey(Command command, Decoder question, Encoder answer) {
         long offsetNanos = membership.offsetNanos();
         switch (command) {
-            case CONNECT -> {
+            case PREPARE -> {
                 LoadPlan plan = LoadPlan.read(question, target.listing());
                 int firstThread = question.count();
                 int threads = question.count();
                 ApiEndpoints endpoints = target.entrance(question.code(ApiKind.values()));
                 startRecordings(CheckPlan.read(question, director), firstThread, threads);
                 load = new Load(plan, firstThread, threads, target::clientOptions, endpoints, origin);
-                load.awaitConnections();
             }
+            case CONNECT -> load().awaitConnections();
             case CANCEL ->
                 load().cancel(question.list(in -> new OpenOrder(
                         in.varint(), in.varint(), in.count(), Side.BUY, new OrderState("", 0, 0, 0, 0), 0)));
@@ -106,6 +106,10 @@ public final class Generator {
             }
             case END_RECORD -> recordings.forEach(Recording::end);
             case DISCONNECT -> load().disconnect();
+            case TELL_TRADED -> {
+                load().forEachTradedFixOrder(order -> answer.flag(true).varint(order));
+                answer.flag(false);
+            }
             default -> throw new IllegalArgumentException("a generator cannot " + command);
         }
     }

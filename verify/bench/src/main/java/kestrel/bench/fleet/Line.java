@@ -29,7 +29,7 @@ import kestrel.protocol.MalformedException;
  * since it carries only a test cluster's made-up orders.
  */
 final class Line implements AutoCloseable {
-    private static final int VERSION = 2;
+    private static final int VERSION = 3;
     private static final int GREETING_MILLIS = 10_000;
     private static final int GREETING_BYTES = 256;
     private static final int MAX_FRAME_BYTES = 1 << 30;

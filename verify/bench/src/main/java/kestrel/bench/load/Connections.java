@@ -47,7 +47,7 @@ final class Connections implements Agent {
 
     private final Plan plan;
     /** Each API's accounts. */
-    private final List<AccountRange> ranges;
+    private final List<Shares.Piece> pieces;
 
     private final int perApi;
     private final ClientGroup group;
@@ -61,13 +61,14 @@ final class Connections implements Agent {
         this.plan = plan;
         group = new ClientGroup(loop);
         List<ApiKind> apis = endpoints.apis();
-        ranges = plan.shares.divide(plan.range, endpoints.shares(), plan.count / apis.size());
+        pieces = plan.shares.divide(plan.range, endpoints.shares(), plan.count / apis.size());
         perApi = plan.count / apis.size();
         // Otherwise each API's connections would start on the same gateway in every thread.
         int shift = apis.size() == 1 ? 0 : plan.first / plan.count;
         int makersPassed = plan.shares.makersBelow(plan.range.first());
         for (int i = 0; i < plan.count; i++) {
-            AccountRange part = ranges.get(i / perApi).part(i % perApi, perApi);
+            Shares.Piece piece = pieces.get(i / perApi);
+            AccountRange part = piece.range().part(i % perApi, perApi);
             long last = plan.openEnded && i == plan.count - 1 ? Long.MAX_VALUE : part.last();
             int place = (i + shift) % plan.count;
             // Market makers lie at even distances, so in a crowd they would all get the same gateway.
@@ -83,8 +84,8 @@ final class Connections implements Agent {
             Accounts.Slice slice = new Accounts.Slice(part.first(), last, part.modulus(), part.residue());
             Supplier<Client> binary = () -> group.add(options.accounts(new Accounts(List.of(slice))), listener);
             ClientContext context = new ClientContext(
-                    loop, plan.first + place, slice, listener, binary, () -> readers[0], endOfTurn::add);
-            ApiKind api = apis.get(i / perApi);
+                    loop, plan.first + i, plan.first + place, slice, listener, binary, () -> readers[0], endOfTurn::add);
+            ApiKind api = apis.get(piece.weight());
             unconnected.add(() -> api.connect(endpoints.with(key), context));
         }
         for (int i = 0; i < readers.length; i++) {
@@ -95,7 +96,11 @@ final class Connections implements Agent {
     }
 
     ApiClient of(long account) {
-        return traders.get(indexOf(account));
+        return get(indexOf(account));
+    }
+
+    ApiClient get(int index) {
+        return traders.get(index);
     }
 
     /** A client that gets no reports, and started on another gateway than the account's own. */
@@ -156,12 +161,22 @@ final class Connections implements Agent {
         return group.step(nowNanos);
     }
 
-    private int indexOf(long account) {
-        int api = 0;
-        while (api < ranges.size() - 1 && account > ranges.get(api).last()) {
-            api++;
+    int indexOf(long account) {
+        int piece = pieceOf(account);
+        return piece * perApi + pieces.get(piece).range().partOf(Math.min(account, plan.range.last()), perApi);
+    }
+
+    /** The place of the account's API among {@link ApiEndpoints#apis}. */
+    int apiOf(long account) {
+        return pieces.get(pieceOf(account)).weight();
+    }
+
+    private int pieceOf(long account) {
+        int piece = 0;
+        while (piece < pieces.size() - 1 && account > pieces.get(piece).range().last()) {
+            piece++;
         }
-        return api * perApi + ranges.get(api).partOf(Math.min(account, plan.range.last()), perApi);
+        return piece;
     }
 
     private static CompletableFuture<Void> each(

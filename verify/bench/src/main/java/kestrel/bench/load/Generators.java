@@ -4,6 +4,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import kestrel.bench.Summary;
 import kestrel.checker.History;
@@ -64,6 +65,9 @@ public interface Generators extends AutoCloseable {
 
     /** Stops recording and sending, so that the checker can finish even if answers are still on their way. */
     void disconnect();
+
+    /** After {@link #disconnect}. The ledger knows these orders only by the hashes of their ClOrdIDs. */
+    void forEachTradedFixOrder(LongConsumer action);
 
     @Override
     void close();

@@ -12,6 +12,7 @@ import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntPredicate;
+import java.util.function.LongConsumer;
 import java.util.function.LongPredicate;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
@@ -48,6 +49,7 @@ public final class Load implements Generators {
     private record Lane(LoopThread thread, Sender sender) {}
 
     private final LoadPlan plan;
+    private final ApiEndpoints endpoints;
     private final int firstThread;
     private final List<Lane> lanes = new ArrayList<>();
     private long nextChoreId = FIRST_CHORE_ID;
@@ -67,6 +69,7 @@ public final class Load implements Generators {
         nextChoreId += firstId;
         requireFiles((long) plan.connections() * threads / plan.threads());
         this.plan = plan;
+        this.endpoints = endpoints;
         this.firstThread = firstThread;
         int pairs = plan.population().listing().pairs().size();
         for (int i = firstThread; i < firstThread + threads; i++) {
@@ -297,6 +300,11 @@ public final class Load implements Generators {
     @Override
     public void disconnect() {
         forEach(sender -> sender.connections.endSessions());
+    }
+
+    @Override
+    public void forEachTradedFixOrder(LongConsumer action) {
+        endpoints.forEachTradedFixOrder(action);
     }
 
     @Override

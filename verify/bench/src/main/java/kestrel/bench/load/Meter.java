@@ -6,8 +6,10 @@ import java.util.Objects;
 import kestrel.bench.GapMeter;
 import kestrel.bench.Latency;
 import kestrel.bench.Summary;
+import kestrel.bench.api.ApiKind;
 import kestrel.protocol.Action;
 import kestrel.protocol.Request;
+import kestrel.protocol.Words;
 
 /** Times one sender's requests, from when each was due. Only those due after the warm-up count. */
 final class Meter {
@@ -15,13 +17,19 @@ final class Meter {
     private final Latency sendLag = summary.latency("send_lag");
     private final GapMeter gaps;
     private final List<Latency> phases = new ArrayList<>();
+    /** Empty unless several APIs share the traffic. */
+    private final List<Latency> byApi;
+
     private long fromNanos = Long.MAX_VALUE;
     private long lastAnswerNanos;
     private long withdrawn;
     private long longestStallNanos;
 
-    Meter(int pairs) {
+    Meter(int pairs, List<ApiKind> apis) {
         gaps = new GapMeter(pairs);
+        byApi = apis.size() == 1
+                ? List.of()
+                : apis.stream().map(api -> summary.latency("result_" + Words.of(api))).toList();
     }
 
     void measureFrom(long nanos) {
@@ -90,9 +98,12 @@ final class Meter {
         }
     }
 
-    void result(long flight, int pair, long nowNanos) {
+    void result(long flight, int pair, int api, long nowNanos) {
         if (isMeasured(flight)) {
             waited(flight, nowNanos);
+            if (!byApi.isEmpty()) {
+                byApi.get(api).record(nowNanos - Flight.intendedNanos(flight));
+            }
             gaps.result(pair, nowNanos);
         }
     }

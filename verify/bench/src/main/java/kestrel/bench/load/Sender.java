@@ -29,7 +29,7 @@ import org.jspecify.annotations.Nullable;
  * hold it up. A refused request is sent again until its order is cancelled. Times are {@link System#nanoTime}, which
  * all senders share, and every method belongs to the sender's thread.
  */
-final class Sender implements Agent, ReportListener {
+final class Sender implements Agent, ReportListener, Outboxes.Outlet {
     /**
      * So that answers are read, and timed, also while the sender catches up. A turn may send one more for each report that it has read,
      * or a sweep's fills would take nearly all the thread's time from requests that are due.
@@ -53,6 +53,7 @@ final class Sender implements Agent, ReportListener {
     private final Origin origin;
     private final long pauseNanos;
     private final Retries retries = new Retries();
+    private final Outboxes outboxes;
     private final Message message = new Message();
     private final List<WaitStatistics> hardships = new ArrayList<>(0);
     /** By client order id, wrapped: whether a cancel for that order has been sent. */
@@ -61,8 +62,6 @@ final class Sender implements Agent, ReportListener {
     private @Nullable ClientRecorder recorder;
     private @Nullable SampledRequests journeys;
     private @Nullable List<Report> kept;
-    private long messageFlight;
-    private boolean blocked;
     private int reportsThisTurn;
     private int inFlight;
     private int choresInFlight;
@@ -89,8 +88,9 @@ final class Sender implements Agent, ReportListener {
         this.traffic = traffic;
         stock = new Stock(traffic);
         this.origin = origin;
-        meter = new Meter(pairs);
+        meter = new Meter(pairs, endpoints.apis());
         connections = new Connections(loop, plan, endpoints, this);
+        outboxes = new Outboxes(plan.count(), this);
     }
 
     /** Until this is called, events only move the origin. */
@@ -133,7 +133,7 @@ final class Sender implements Agent, ReportListener {
     }
 
     boolean isBehindBy(Duration time) {
-        return dueNanos() < System.nanoTime() - time.toNanos() || retries.next() != null;
+        return dueNanos() < System.nanoTime() - time.toNanos() || retries.next() != null || !outboxes.isEmpty();
     }
 
     /** What is due before this is still sent. */
@@ -196,9 +196,15 @@ final class Sender implements Agent, ReportListener {
     private long send(long nowNanos) {
         int allowed = SENT_PER_TURN + reportsThisTurn;
         reportsThisTurn = 0;
+        boolean mayTakeMore = !outboxes.offerAgain(allowed);
+        long dueNanos = sendDue(allowed, nowNanos);
+        return outboxes.isEmpty() ? dueNanos : Math.min(dueNanos, mayTakeMore ? nowNanos : nowNanos + BLOCKED_NANOS);
+    }
+
+    private long sendDue(int allowed, long nowNanos) {
         for (int i = 0; i < allowed; i++) {
-            if (blocked && !offer()) {
-                return nowNanos + BLOCKED_NANOS;
+            if (outboxes.areAllBlocked()) {
+                return NEVER;
             }
             Retries.Retry retry = retries.next();
             long retryNanos = retry == null ? NEVER : retry.dueNanos;
@@ -232,14 +238,14 @@ final class Sender implements Agent, ReportListener {
             noteWhetherCancelled(memoryOf(request), request.action == Action.CANCEL);
         }
         inFlight++;
-        offerOrBlock(meter.sent(request, message.kind == Message.Kind.REUSE, dueNanos, nowNanos), false);
+        post(request, meter.sent(request, message.kind == Message.Kind.REUSE, dueNanos, nowNanos));
     }
 
     private void nextChore(Predicate<Request> source) {
         if (source.test(message.request)) {
             inFlight++;
             choresInFlight++;
-            offerOrBlock(Flight.CHORE, false);
+            post(message.request, Flight.CHORE);
         } else {
             chores = null;
         }
@@ -252,17 +258,25 @@ final class Sender implements Agent, ReportListener {
             meter.withdrawn(retry.flight, request.pair, nowNanos);
             end(retry.flight);
         } else {
-            offerOrBlock(Flight.refusedAgain(retry.flight), true);
+            post(request, Flight.refusedAgain(retry.flight));
         }
     }
 
+    private void post(Request request, long flight) {
+        outboxes.send(connections.indexOf(request.account), request, flight);
+    }
+
     /** The record comes first, since an API's client may write to its socket as soon as it is offered a request. */
-    private void offerOrBlock(long flight, boolean isRetry) {
+    @Override
+    public void onTurn(Request request, long flight) {
         if (recorder != null) {
-            record(recorder, message.request, isRetry);
+            record(recorder, request, Flight.refusals(flight) > 0);
         }
-        messageFlight = flight;
-        offer();
+    }
+
+    @Override
+    public boolean offer(int connection, Request request, long flight) {
+        return connections.get(connection).offer(request, flight);
     }
 
     /**
@@ -276,12 +290,6 @@ final class Sender implements Agent, ReportListener {
         } else {
             to.sent(request);
         }
-    }
-
-    /** Offers the request in {@link #message}, which stays there for as long as it is blocked. */
-    private boolean offer() {
-        blocked = !connections.of(message.request.account).offer(message.request, messageFlight);
-        return !blocked;
     }
 
     private void end(long flight) {
@@ -355,7 +363,7 @@ final class Sender implements Agent, ReportListener {
             case RESTING, WAITING, FILL, DONE -> {
                 if (report.firstResult) {
                     results++;
-                    meter.result(flight, report.pair, nowNanos);
+                    meter.result(flight, report.pair, connections.apiOf(report.account), nowNanos);
                     for (int i = 0; i < hardships.size() && Flight.is(flight, Flight.MEASURED); i++) {
                         hardships.get(i).result(report.account, report.pair, nowNanos - Flight.intendedNanos(flight));
                     }

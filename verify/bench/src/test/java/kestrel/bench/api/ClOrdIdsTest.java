@@ -13,7 +13,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 class ClOrdIdsTest {
     private final PlacedOrders placed = new PlacedOrders();
-    private final ClOrdIds ids = placed.newSession();
+    private final ClOrdIds ids = new ClOrdIds();
 
     @ParameterizedTest
     @CsvSource({"1, 1", "7200000000004096, 7200000000000000", "4611686018427387999, 1", "5, 9"})
@@ -38,7 +38,7 @@ class ClOrdIdsTest {
         ids.onPlaced(10);
         ids.onPlaced(11);
         ids.onTraded(10);
-        placed.collectTraded();
+        ids.forEachTraded(placed::addTraded);
         LedgerTrade trade = new LedgerTrade();
         trade.makerOrder = hashOf(10);
         trade.takerOrder = hashOf(11);

@@ -27,6 +27,7 @@ import kestrel.protocol.TimeInForce;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class TrafficTest {
     private static final long SECOND = 1_000_000_000;
@@ -39,21 +40,21 @@ class TrafficTest {
                     .toList());
     private static final Population POPULATION = new Population(LISTING, 2_000_000, 400);
 
-    @Test
-    void aRangeIsDividedByItsMessages() {
-        int senders = 2;
+    @ParameterizedTest
+    @ValueSource(ints = {2, 10, 20})
+    void aRangeIsDividedByItsMessages(int senders) {
         List<Long> weights = List.of(300L, 100L, 100L, 20L);
-        List<AccountRange> pieces = IntStream.range(0, senders)
+        List<Shares.Piece> pieces = IntStream.range(0, senders)
                 .mapToObj(i -> POPULATION.accounts().part(i, senders))
                 .flatMap(range -> new Shares(POPULATION, Workload.DEFAULT).divide(range, weights, 1).stream())
                 .toList();
         long[] messages = new long[weights.size()];
         generate(Workload.DEFAULT, 520_000, 1, senders, 5, (message, _) -> {
             int piece = 0;
-            while (!pieces.get(piece).contains(message.request.account)) {
+            while (!pieces.get(piece).range().contains(message.request.account)) {
                 piece++;
             }
-            messages[piece % weights.size()]++;
+            messages[pieces.get(piece).weight()]++;
         });
         for (int i = 0; i < messages.length; i++) {
             assertThat(messages[i]).isCloseTo(weights.get(i) * 1000, withinPercentage(10));

@@ -80,7 +80,8 @@ class FleetTest {
             assertThat(all.violations).isZero();
             assertThat(all.trades).isPositive();
             assertThat(List.of("binary", "websocket", "fix", "http"))
-                    .allSatisfy(api -> assertThat(all.latency("result_" + api).count()).isPositive());
+                    .allSatisfy(api ->
+                            assertThat(all.latency("result_" + api).count()).isPositive());
 
             members = members(scratch, address, 2);
             settings.api = ApiKind.BINARY;

@@ -56,7 +56,14 @@ final class ApiTraffic {
             long first = FIRST_ACCOUNT + i * accountsEach;
             Accounts.Slice accounts = new Accounts.Slice(first, first + accountsEach - 1, 1, 0);
             ClientContext clientContext = new ClientContext(
-                    loop, i, i, accounts, report -> onReport(number, report), () -> reader, () -> reader, endOfTurn::add);
+                    loop,
+                    i,
+                    i,
+                    accounts,
+                    report -> onReport(number, report),
+                    () -> reader,
+                    () -> reader,
+                    endOfTurn::add);
             traders.add(new Trader(APIS.get(i / gateways), endpoints, clientContext));
         }
     }

@@ -85,7 +85,9 @@ final class FixClient implements ApiClient {
         requests = new OpenRequests(seat.listener(), _ -> {});
         ids = entrance.newFixSession();
         reports = new FixReports(entrance.markets, ids, requests::tell);
-        ticker = seat.loop().netty().scheduleWithFixedDelay(this::watch, 0, SilenceWatch.WATCH_MILLIS, TimeUnit.MILLISECONDS);
+        ticker = seat.loop()
+                .netty()
+                .scheduleWithFixedDelay(this::watch, 0, SilenceWatch.WATCH_MILLIS, TimeUnit.MILLISECONDS);
         dialIn(0);
     }
 

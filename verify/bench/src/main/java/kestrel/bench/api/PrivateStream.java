@@ -177,7 +177,10 @@ final class PrivateStream {
     private void watchSoon() {
         if (!watching) {
             watching = true;
-            var _ = clientContext.loop().netty().schedule(this::watch, SilenceWatch.WATCH_MILLIS, TimeUnit.MILLISECONDS);
+            var _ = clientContext
+                    .loop()
+                    .netty()
+                    .schedule(this::watch, SilenceWatch.WATCH_MILLIS, TimeUnit.MILLISECONDS);
         }
     }
 

@@ -84,7 +84,14 @@ final class Connections implements Agent {
             Accounts.Slice slice = new Accounts.Slice(part.first(), last, part.modulus(), part.residue());
             Supplier<Client> binary = () -> group.add(options.accounts(new Accounts(List.of(slice))), listener);
             ClientContext context = new ClientContext(
-                    loop, plan.first + i, plan.first + place, slice, listener, binary, () -> readers[0], endOfTurn::add);
+                    loop,
+                    plan.first + i,
+                    plan.first + place,
+                    slice,
+                    listener,
+                    binary,
+                    () -> readers[0],
+                    endOfTurn::add);
             ApiKind api = apis.get(piece.weight());
             unconnected.add(() -> api.connect(endpoints.with(key), context));
         }

@@ -29,7 +29,9 @@ final class Meter {
         gaps = new GapMeter(pairs);
         byApi = apis.size() == 1
                 ? List.of()
-                : apis.stream().map(api -> summary.latency("result_" + Words.of(api))).toList();
+                : apis.stream()
+                        .map(api -> summary.latency("result_" + Words.of(api)))
+                        .toList();
     }
 
     void measureFrom(long nanos) {

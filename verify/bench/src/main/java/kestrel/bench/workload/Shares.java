@@ -29,7 +29,8 @@ public record Shares(Population population, Workload workload) {
      */
     public List<Piece> divide(AccountRange range, List<Long> weights, long leastSize) {
         long[] makers = makers(range);
-        // A lone market maker is most of its sender's traffic. So with that many senders the makers are dealt out by the weights,
+        // A lone market maker is most of its sender's traffic. So with that many senders the makers are dealt out by
+        // the weights,
         // each with its sender's first piece since it opens the range, and the other accounts make up for the rounding.
         boolean areDealt = makers.length <= 1;
         ToDoubleFunction<AccountRange> load = areDealt ? AccountRange::size : this::of;
@@ -48,7 +49,8 @@ public record Shares(Population population, Workload workload) {
             long last = i == weights.size() - 1 ? high : first + leastSize - 1;
             while (last < high) {
                 long middle = (last + high + 1) / 2;
-                if (load.applyAsDouble(upTo(range, middle - 1)) + load.applyAsDouble(upTo(range, middle)) <= 2 * wanted) {
+                if (load.applyAsDouble(upTo(range, middle - 1)) + load.applyAsDouble(upTo(range, middle))
+                        <= 2 * wanted) {
                     last = middle;
                 } else {
                     high = middle - 1;
@@ -79,7 +81,9 @@ public record Shares(Population population, Workload workload) {
     }
 
     private double[] leftByMakers(List<Long> weights) {
-        double[] left = weights.stream().mapToDouble(weight -> (double) weight / sum(weights)).toArray();
+        double[] left = weights.stream()
+                .mapToDouble(weight -> (double) weight / sum(weights))
+                .toArray();
         for (int maker = 0; maker < workload.activeMakers(); maker++) {
             int weight = weightOfMaker(maker, weights);
             left[weight] = Math.max(0, left[weight] - workload.makerShare() / workload.activeMakers());

@@ -320,6 +320,10 @@ public final class Exchange {
                 length,
                 connection.chooseSequel(request),
                 connection.thread.answerHead.clear());
-        return connection.channel.alloc().directBuffer(head.size() + roomBytes).writeBytes(head.array(), 0, head.size());
+        return connection
+                .channel
+                .alloc()
+                .directBuffer(head.size() + roomBytes)
+                .writeBytes(head.array(), 0, head.size());
     }
 }

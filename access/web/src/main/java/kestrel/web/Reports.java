@@ -73,9 +73,7 @@ final class Reports {
     }
 
     static void write(Report report, Markets markets, Json out) {
-        out.word(EVENT, eventOf(report))
-                .number(ACCOUNT, report.account)
-                .number(CLIENT_ORDER_ID, report.clientOrderId);
+        out.word(EVENT, eventOf(report)).number(ACCOUNT, report.account).number(CLIENT_ORDER_ID, report.clientOrderId);
         writePair(report.pair, markets, out);
         if (report.side != null) {
             out.word(SIDE, report.side);

@@ -48,7 +48,8 @@ class AnswerHeadTest {
                 new DefaultHttpHeaders(),
                 new DefaultHttpHeaders().set("upgrade", "websocket").set("Sec-WebSocket-Version", "13"),
                 new DefaultHttpHeaders().set("Cache-Control", "max-age=5"));
-        for (int status : List.of(200, 400, 401, 403, 404, 405, 408, 409, 410, 413, 422, 426, 429, 431, 500, 503, 504)) {
+        for (int status :
+                List.of(200, 400, 401, 403, 404, 405, 408, 409, 410, 413, 422, 426, 429, 431, 500, 503, 504)) {
             for (HttpHeaders own : owns) {
                 for (Sequel sequel : Sequel.values()) {
                     int length = status * own.size() * 1001;

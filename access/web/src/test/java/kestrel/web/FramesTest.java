@@ -65,7 +65,8 @@ class FramesTest {
         EmbeddedChannel channel = new EmbeddedChannel(decoder, new SimpleChannelInboundHandler<WebSocketFrame>() {
             @Override
             protected void channelRead0(ChannelHandlerContext context, WebSocketFrame frame) {
-                told.add(frame.getClass().getSimpleName() + frame.isFinalFragment()
+                told.add(frame.getClass().getSimpleName()
+                        + frame.isFinalFragment()
                         + frame.content().toString(ISO_8859_1));
             }
 
@@ -89,7 +90,9 @@ class FramesTest {
                 int start = bytes.writerIndex();
                 bytes.writeBytes(encode(random.nextInt(60) > 0, List.of(frame())));
                 if (random.nextInt(20) == 0) {
-                    bytes.setByte(start + random.nextInt(Math.min(4, bytes.writerIndex() - start)), random.nextInt(2) * random.nextInt());
+                    bytes.setByte(
+                            start + random.nextInt(Math.min(4, bytes.writerIndex() - start)),
+                            random.nextInt(2) * random.nextInt());
                 }
             }
             List<String> expected = new ArrayList<>();

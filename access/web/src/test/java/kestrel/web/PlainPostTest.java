@@ -46,7 +46,8 @@ class PlainPostTest {
 
     private String request() {
         int length = random.nextInt(150);
-        List<String> headers = new ArrayList<>(List.of("Host: gateway", "Authorization: " + KEY, "Content-Length: " + length));
+        List<String> headers =
+                new ArrayList<>(List.of("Host: gateway", "Authorization: " + KEY, "Content-Length: " + length));
         random.ints(random.nextInt(3), 0, MORE_HEADERS.size()).forEach(at -> headers.add(MORE_HEADERS.get(at)));
         Collections.shuffle(headers, random);
         StringBuilder text = new StringBuilder(FIRST_LINES.get(random.nextInt(FIRST_LINES.size())));
@@ -104,7 +105,8 @@ class PlainPostTest {
 
     @Test
     void aHeadCountsOnlyOnceItIsWhole() {
-        byte[] head = ("POST /v1/orders HTTP/1.1\r\nHost: a\r\nAuthorization: " + KEY + "\r\nContent-Length: 90\r\n\r\n")
+        byte[] head = ("POST /v1/orders HTTP/1.1\r\nHost: a\r\nAuthorization: " + KEY
+                        + "\r\nContent-Length: 90\r\n\r\n")
                 .getBytes(ISO_8859_1);
         for (int length = 0; length <= head.length; length++) {
             assertThat(plain.read(head, length, KEY)).isEqualTo(length == head.length);

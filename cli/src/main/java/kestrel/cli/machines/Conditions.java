@@ -15,11 +15,23 @@ import kestrel.protocol.funds.RequestRun;
  * @param uncommitted how many batches could be undone
  * @param isInSnapshot whether a snapshot has just begun in every turn, and so has yet to sweep any row
  */
-record Conditions(String api, int rate, int run, int sessions, int uncommitted, boolean isInSnapshot, boolean hasSpareThread) {
+record Conditions(
+        String api, int rate, int run, int sessions, int uncommitted, boolean isInSnapshot, boolean hasSpareThread) {
     static Conditions parse(String text) {
         List<String> parts = List.of(text.split(":", -1));
-        Map<String, Integer> values = new HashMap<>(
-                Map.of("rate", 300_000, "run", RequestRun.MAX_REQUESTS, "sessions", 4, "uncommitted", 4, "snapshot", 0, "spare", 0));
+        Map<String, Integer> values = new HashMap<>(Map.of(
+                "rate",
+                300_000,
+                "run",
+                RequestRun.MAX_REQUESTS,
+                "sessions",
+                4,
+                "uncommitted",
+                4,
+                "snapshot",
+                0,
+                "spare",
+                0));
         for (String part : parts.subList(1, parts.size())) {
             String[] sides = part.split("=", -1);
             if (sides.length != 2 || values.replace(sides[0], Integer.parseInt(sides[1])) == null) {

@@ -26,7 +26,8 @@ final class SessionPrefetch {
     /** Keeps the compiler from dropping the loads. */
     long fetched;
 
-    SessionPrefetch(Sessions sessions, Fences fences, AnswerRoom answerRoom, Int2ObjectHashMap<Attachment> attachments) {
+    SessionPrefetch(
+            Sessions sessions, Fences fences, AnswerRoom answerRoom, Int2ObjectHashMap<Attachment> attachments) {
         this.sessions = sessions;
         this.fences = fences;
         this.answerRoom = answerRoom;

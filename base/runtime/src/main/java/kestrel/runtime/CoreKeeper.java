@@ -1,6 +1,7 @@
 package kestrel.runtime;
 
 import java.io.IOException;
+import java.nio.channels.FileLock;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -56,15 +57,33 @@ final class CoreKeeper {
         var tenancy = new CorePolicy(
                 idleCores.nanos(free) / passedNanos, 1 - (double) free.cardinality() / allowed.cardinality());
         for (PinnableThread tenant : List.copyOf(tenants)) {
-            if (tenant.measure(passedNanos)) {
-                review(tenant, free, tenancy, nowNanos);
-            } else {
+            if (!tenant.measure(passedNanos)) {
                 tenants.remove(tenant);
                 tenant.release();
             }
         }
+        reviewAll(free, tenancy, nowNanos);
         confineThreads(free.isEmpty() ? allowed : free);
         tenants.forEach(PinnableThread::onConfined);
+    }
+
+    /**
+     * Each tenant is judged by the room that those before it have left. A gateway's threads are alike, so they would otherwise all claim
+     * together, fill the host, and all give up together. A core that is given up is added to {@code free} at once, since its thread would
+     * otherwise be moved among the others, and that core be left idle.
+     */
+    void reviewAll(BitSet free, CorePolicy measured, long nowNanos) throws IOException {
+        CorePolicy tenancy = measured;
+        for (PinnableThread tenant : tenants) {
+            FileLock before = tenant.core;
+            review(tenant, free, tenancy, nowNanos);
+            if (before == null && tenant.core != null) {
+                tenancy = tenancy.withMoreIdle(-tenant.idleShare());
+            } else if (before != null && tenant.core == null) {
+                tenancy = tenancy.withMoreIdle(tenant.idleShare());
+                free.set((int) before.position(), !ofDisks.get((int) before.position()));
+            }
+        }
     }
 
     void review(PinnableThread tenant, BitSet free, CorePolicy tenancy, long nowNanos) throws IOException {

@@ -20,6 +20,10 @@ record CorePolicy(double idleCores, double claimedShare) {
     /** A loop this busy wastes little of its core. */
     private static final double FULL_USE = 0.75;
 
+    CorePolicy withMoreIdle(double cores) {
+        return new CorePolicy(idleCores + cores, claimedShare);
+    }
+
     boolean allowsClaim(PinnableThread.Kind kind, double busyShare) {
         double leastShare =
                 idleCores > AMPLE_IDLE_CORES ? Math.min(kind.busyShare, 3 * kind.quietShare) : kind.busyShare;

@@ -80,6 +80,11 @@ final class PinnableThread {
         return true;
     }
 
+    /** How much of a core of its own it would leave unused. */
+    double idleShare() {
+        return Math.max(0, 1 - busyShare);
+    }
+
     void onConfined() {
         if (poller != null) {
             poller.setOwnsCore(core != null);

@@ -5,7 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.BitSet;
+import java.util.List;
 import java.util.Objects;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -46,6 +48,38 @@ class CoreKeeperTest {
             keeper.review(tenant, allCores(), ROOMY, 0);
             assertThat(coreOf(tenant)).isNotEqualTo(shared);
         }
+    }
+
+    @Test
+    void threadsThatAreAlikeClaimOnlyTheRoomThatThereIs(@TempDir Path folder) throws IOException {
+        CoreKeeper keeper = keeper(folder, false);
+        List<PinnableThread> threads = alike(keeper);
+        keeper.reviewAll(allCores(), new CorePolicy(4, 0.6), 0);
+        assertThat(threads).filteredOn(thread -> thread.core != null).hasSize(2);
+    }
+
+    @Test
+    void aFullHostTakesBackOnlyWhatItLacksAndUsesThatAtOnce(@TempDir Path folder) throws IOException {
+        CoreKeeper keeper = keeper(folder, false);
+        List<PinnableThread> threads = alike(keeper);
+        BitSet free = allCores();
+        keeper.reviewAll(free, ROOMY, 0);
+        int first = (int) coreOf(threads.getFirst());
+        assertThat(free.get(first)).isFalse();
+
+        keeper.reviewAll(free, new CorePolicy(0.5, 0.8), 0);
+        assertThat(threads).filteredOn(thread -> thread.core == null).containsExactly(threads.getFirst());
+        assertThat(free.get(first)).isTrue();
+    }
+
+    private static List<PinnableThread> alike(CoreKeeper keeper) {
+        List<PinnableThread> threads = Stream.generate(
+                        () -> new PinnableThread(PinnableThread.Kind.YIELDING_LOOP, 0, null))
+                .limit(6)
+                .toList();
+        threads.forEach(thread -> thread.busyShare = 0.4);
+        threads.forEach(keeper::watch);
+        return threads;
     }
 
     private static CoreKeeper keeper(Path folder, boolean contained) throws IOException {

@@ -3,13 +3,10 @@ package kestrel.simulator;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
-import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import kestrel.fix.ClientSocket;
 import kestrel.fix.Connection;
 import kestrel.fix.SessionQuotas;
 import kestrel.fix.wire.Wire;
@@ -92,49 +89,5 @@ class FixConnectionTest extends FixScene {
         byte[] frame = FixEngine.frame(fields, "STUCK", "KESTREL", nextSeq++, ann.time(Duration.ZERO), 0);
         gateway(0).host.post(() -> connection.onBytes(Unpooled.wrappedBuffer(frame)));
         run(100);
-    }
-
-    /** What is written to it never leaves, so it does not close by itself. */
-    private static final class StuckSocket implements ClientSocket {
-        final StringBuilder written = new StringBuilder();
-        boolean closed;
-        boolean paused;
-        boolean broken;
-
-        @Override
-        public boolean isOpen() {
-            return !closed;
-        }
-
-        @Override
-        public boolean isWritable() {
-            return !closed;
-        }
-
-        @Override
-        public ByteBuf buffer(int capacity) {
-            if (broken) {
-                throw new IllegalStateException("planted");
-            }
-            return Unpooled.buffer(capacity);
-        }
-
-        @Override
-        public void write(ByteBuf bytes) {
-            written.append(bytes.toString(StandardCharsets.ISO_8859_1));
-        }
-
-        @Override
-        public void pauseReading(boolean nowPaused) {
-            paused = nowPaused;
-        }
-
-        @Override
-        public void closeSoon() {}
-
-        @Override
-        public void close() {
-            closed = true;
-        }
     }
 }

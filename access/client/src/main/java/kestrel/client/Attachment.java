@@ -1,6 +1,8 @@
 package kestrel.client;
 
 import java.util.List;
+import java.util.random.RandomGenerator;
+import kestrel.platform.Backoff;
 import kestrel.protocol.Decoder;
 import kestrel.protocol.Encoder;
 import kestrel.protocol.Request;
@@ -13,10 +15,14 @@ import org.jspecify.annotations.Nullable;
 /**
  * A client session's state with one funds partition: it attaches the session there, sends its numbered requests, and
  * after a failover attaches again and resends those that have no answer.
+ *
+ * <p>Silence is no reason to resend. Requests that are slow to be answered are waiting in a queue, and copies would lengthen it.
  */
 final class Attachment {
-    /** A safety net: gateways say when to attach again, so this fires only if a message was lost unnoticed. */
-    private static final long STALL_NANOS = 3_000_000_000L;
+    /** Gateways say when messages may have been lost, so a probe is only a safety net. */
+    private static final long FIRST_PROBE_NANOS = 3_000_000_000L;
+
+    private static final Backoff LATER_PROBES = new Backoff(2 * FIRST_PROBE_NANOS, 8 * FIRST_PROBE_NANOS);
 
     /** Puts a restarted client above whatever attaches its earlier run made after the checkpoint. */
     private static final long RESTART_EPOCH_GAP = 1_000_000;
@@ -35,6 +41,7 @@ final class Attachment {
     private final int partition;
     private final long session;
     private final boolean inOrder;
+    private final RandomGenerator random;
     private final RequestRun run = new RequestRun();
     private long epoch;
     private long epochGap = RESTART_EPOCH_GAP;
@@ -57,15 +64,12 @@ final class Attachment {
     private boolean takesRank = true;
 
     private boolean progressed;
-    private long progressNanos;
+    private long probeNanos;
+    /** Since the last attach or answer. */
+    private int probes;
 
-    /**
-     * How long requests may go unanswered once the attach is confirmed. An attach sends them to the back of their account's queue
-     * in funds, so this doubles each time, or a queue that is longer would never let them through.
-     */
-    private long patienceNanos = STALL_NANOS;
-
-    Attachment(int partition, long session, int windowSize, boolean inOrder, long wallMicros) {
+    Attachment(int partition, long session, int windowSize, boolean inOrder, long wallMicros, RandomGenerator random) {
+        this.random = random;
         this.inOrder = inOrder;
         this.partition = partition;
         this.session = session;
@@ -160,7 +164,6 @@ final class Attachment {
 
     void onAnswers() {
         progressed = true;
-        patienceNanos = STALL_NANOS;
     }
 
     /** In a partition that is added while the client has the session, clients keep the rank that they have in its parent. */
@@ -227,8 +230,13 @@ final class Attachment {
                 epoch += epochGap;
                 attachDue = true;
             }
-            case UNKNOWN_SESSION, CLOSED ->
-                throw new ClientException("session_expired", "funds no longer knows the session");
+            case UNKNOWN_SESSION, CLOSED -> {
+                if (known) {
+                    throw new ClientException("session_expired", "funds no longer knows the session");
+                }
+                // A probe has found that the session's first attach was lost.
+                attachDue = true;
+            }
         }
     }
 
@@ -243,19 +251,17 @@ final class Attachment {
             askForRank(nowNanos, gateway, out);
             return false;
         }
-        if (progressed || !(attaching || nextToSend > window.answeredUpTo() + 1)) {
-            progressed = false;
-            progressNanos = nowNanos;
+        boolean attach = attachDue;
+        if (attach || progressed || !(attaching || nextToSend > window.answeredUpTo() + 1)) {
+            putOffProbe(nowNanos);
+        } else if (takesProbe(nowNanos)) {
+            // Funds answers an empty run only if it has dropped the session's requests, or never had its attach.
+            run.start(session, epoch, window.answeredUpTo(), Frames.startFunds(partition, out));
+            gateway.send(out);
         }
-        boolean stalled = nowNanos - progressNanos > (attaching ? STALL_NANOS : patienceNanos);
-        if (stalled && !attaching) {
-            patienceNanos *= 2;
-        }
-        boolean attach = attachDue || stalled;
         if (attach) {
             attachDue = false;
             attaching = true;
-            progressNanos = nowNanos;
             nextToSend = 1;
             if (condition != null) {
                 condition.onAttach();
@@ -273,11 +279,28 @@ final class Attachment {
         return attach;
     }
 
+    private void putOffProbe(long nowNanos) {
+        progressed = false;
+        probes = 0;
+        probeNanos = nowNanos + FIRST_PROBE_NANOS;
+    }
+
+    /** Whether a probe is due, which the caller must then send. */
+    private boolean takesProbe(long nowNanos) {
+        boolean isDue = nowNanos > probeNanos;
+        if (isDue) {
+            probeNanos = nowNanos + LATER_PROBES.pauseNanos(probes++, random);
+        }
+        return isDue;
+    }
+
     private void askForRank(long nowNanos, Dialer gateway, Encoder out) {
-        if (rank == UNRANKED && (attachDue || nowNanos - progressNanos > STALL_NANOS)) {
+        if (rank == UNRANKED && (attachDue || takesProbe(nowNanos))) {
+            if (attachDue) {
+                putOffProbe(nowNanos);
+            }
             attachDue = false;
             attaching = true;
-            progressNanos = nowNanos;
             Call.Attach.askingForRank(session).write(Frames.startFunds(partition, out));
             gateway.send(out);
         }

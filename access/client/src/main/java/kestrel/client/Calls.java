@@ -15,6 +15,7 @@ import java.util.function.LongFunction;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import kestrel.platform.Agent;
+import kestrel.platform.Backoff;
 import kestrel.platform.Platform;
 import kestrel.protocol.Encoder;
 import kestrel.protocol.Reason;
@@ -35,7 +36,7 @@ final class Calls {
     private static final int MAX_IN_FLIGHT = 1024;
 
     private static final int MAX_OPEN = 1 << 16;
-    private static final long RETRY_NANOS = 20_000_000;
+    private static final Backoff RETRIES = new Backoff(20_000_000, 250_000_000);
 
     private static final class Open {
         final long id;
@@ -50,6 +51,7 @@ final class Calls {
         Runnable onPutOff = () -> {};
         int admittedRows;
         int copiesSent;
+        int refusals;
         boolean waitsForRate = true;
         boolean inFlight;
         long sentNanos;
@@ -362,7 +364,9 @@ final class Calls {
             if (reason == Reason.RESULTS_PENDING) {
                 call.onPutOff.run();
             }
-            call.retryNanos = platform.nanos() + RETRY_NANOS;
+            // A timer would fire during a long pause, and a session's requests wait for its store.
+            call.retryNanos =
+                    platform.nanos() + RETRIES.pauseNanos(call.isUrgent() ? 0 : call.refusals++, platform.random());
             unsent.put(call.place(), call);
         } else {
             fail(call, new ClientException(reason, "funds rejected the call"), 1);

@@ -6,6 +6,7 @@ import java.time.Duration;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import kestrel.client.Client;
+import kestrel.platform.Backoff;
 import kestrel.protocol.History;
 import kestrel.protocol.Listing;
 import kestrel.protocol.MalformedException;
@@ -20,7 +21,7 @@ final class SessionOpener {
     /** A Logon sits out a failover of its session store's partition. */
     private static final long AWAY_NANOS = 2_000_000_000L;
 
-    private static final Duration RETRY_DELAY = Duration.ofMillis(50);
+    private static final Backoff RETRIES = new Backoff(50_000_000, 400_000_000);
 
     private final SessionContext context;
     private final Client keeper;
@@ -31,6 +32,7 @@ final class SessionOpener {
     private final RandomGenerator random;
     private final Consumer<MessageStore> sequel;
     private @Nullable SessionStoreSearch search;
+    private int retries;
     private boolean over;
 
     /** The sequel gets the session's store once no other connection can write it, unless the Logon has been refused. */
@@ -89,7 +91,7 @@ final class SessionOpener {
         seat.onLoaded();
         search = new SessionStoreSearch(context, keeper, logon, remote -> {
             if (remote == null || !seat.mayLoad(remote.end() - remote.start())) {
-                context.after(RETRY_DELAY, this::start);
+                startAgainLater();
             } else {
                 clock.set(remote.openedMicros());
                 context.learn(keeper.markets());
@@ -99,9 +101,13 @@ final class SessionOpener {
         search.start();
     }
 
+    private void startAgainLater() {
+        context.after(Duration.ofNanos(RETRIES.pauseNanos(retries++, random)), this::start);
+    }
+
     private void withStore(@Nullable SessionStore sessionStore, Consumer<MessageStore> next) {
         if (sessionStore == null) {
-            context.after(RETRY_DELAY, this::start);
+            startAgainLater();
             return;
         }
         MessageStore store;

@@ -56,6 +56,8 @@ final class FakeBackend implements Backend {
     long wantedPartitions = -1;
     int catchUpStreams;
     int forwarded;
+    /** Messages to funds vanish, and nobody is told. */
+    boolean losesMessages;
 
     @Nullable
     Key heldKey;
@@ -78,13 +80,13 @@ final class FakeBackend implements Backend {
         this.venue = venue;
     }
 
-    /** Loses the replies under way. */
     void cutOff(long connection) {
         Encoder closing = new Encoder();
         KeyHold.writeClosing(connection, closing);
         Objects.requireNonNull(listener).onReply(0, new Decoder().wrap(closing));
     }
 
+    /** Loses the replies under way. */
     void changeLeader() {
         origin = new Object();
         replies.clear();
@@ -156,7 +158,7 @@ final class FakeBackend implements Backend {
     }
 
     private void deliver(Parcel message) {
-        if (reachesFunds(message.partition)) {
+        if (reachesFunds(message.partition) && !losesMessages) {
             venue.onMessage(origin, message.partition, Decoder.of(message.bytes.toArray()))
                     .forEach(reply -> replies.add(new Parcel(message.partition, reply)));
         }

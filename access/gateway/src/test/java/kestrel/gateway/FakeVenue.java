@@ -271,7 +271,8 @@ final class FakeVenue {
         run.readHeader(in);
         Session session = sessions.get(new SessionId(partition, run.session));
         if (session == null || session.epoch != run.epoch || !origin.equals(session.origin)) {
-            new Reply.Attached(run.session, run.epoch, Reply.Attached.Status.NOT_ATTACHED, 0, 0).write(out);
+            var status = session == null ? Reply.Attached.Status.UNKNOWN_SESSION : Reply.Attached.Status.NOT_ATTACHED;
+            new Reply.Attached(run.session, run.epoch, status, 0, 0).write(out);
             return;
         }
         AnswerRun answers = new AnswerRun();

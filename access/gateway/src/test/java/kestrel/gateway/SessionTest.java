@@ -44,6 +44,43 @@ class SessionTest {
     }
 
     @Test
+    void aProbeFindsThatAFirstAttachWasLostUnnoticed() {
+        rig.backends[0].losesMessages = true;
+        Rig.User user = rig.new User(Rig.optionsFor(0));
+        rig.run(1000);
+
+        rig.backends[0].losesMessages = false;
+
+        rig.await(user.client::isReady);
+    }
+
+    @Test
+    void aProbeFindsThatALaterAttachAndItsRequestsWereLostUnnoticed() {
+        Rig.User user = rig.connect(Rig.optionsFor(0));
+        rig.backends[0].losesMessages = true;
+        rig.backends[0].changeLeader();
+        user.send(buy(1, 1, 0));
+        rig.run(4000);
+
+        rig.backends[0].losesMessages = false;
+
+        user.finish();
+        assertThat(user.story()).containsExactly("1 accepted", "1 resting");
+    }
+
+    @Test
+    void aCallThatIsRefusedAgainAndAgainComesBackEverMoreRarely() {
+        Rig.User user = rig.connect(Rig.optionsFor(0));
+        rig.venue.callsToRefuse = 100;
+
+        var balances = user.client.balances(1);
+        rig.run(5000);
+
+        assertThat(100 - rig.venue.callsToRefuse).isBetween(20, 45);
+        assertThat(balances).isNotDone();
+    }
+
+    @Test
     void aMassCancelsOwnDoneIsItsLastResult() {
         Rig.User user = rig.connect(Rig.optionsFor(0).accounts(Accounts.none()));
 

@@ -1,0 +1,130 @@
+package kestrel.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.LongStream;
+import kestrel.client.Client;
+import kestrel.client.Event;
+import kestrel.pipeline.health.Vital;
+import kestrel.pipeline.spec.Role;
+import kestrel.pipeline.spec.Setting;
+import kestrel.protocol.Request;
+import kestrel.protocol.Side;
+import kestrel.protocol.TimeInForce;
+import kestrel.protocol.client.Accounts;
+import kestrel.simworld.Host;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+
+/** A crowd sends at once what takes funds many seconds, since its disks are slow and it may decide little ahead of them. */
+@Tag("slow")
+class LongBacklogTest extends FixScene {
+    private static final int CROWD = 120;
+    private static final int ORDERS_EACH = 200;
+    private static final long FIRST_CROWDS_ACCOUNT = 10;
+    private static final long RESTING = 1;
+    private static final long LATE = 2;
+    private static final long CANCEL = 3;
+
+    private final Member trader = new Member(0, Accounts.range(2, 3));
+    private final List<Member> crowd = LongStream.rangeClosed(1, CROWD)
+            .mapToObj(index -> new Member(index, Accounts.none()))
+            .toList();
+
+    LongBacklogTest() {
+        super(TUNING.with(Setting.UNDO_BYTES, 16 << 10)
+                .with(Setting.CANCEL_BACKLOG_BYTES, 4096)
+                .with(Setting.FAILURE_TIMEOUT_MS, 5000)
+                .with(Setting.SLOW_MARGIN_MS, 5000));
+        await(() -> trader.client.isReady() && crowd.stream().allMatch(member -> member.client.isReady()));
+        trader.offer(new Request().limit(2, RESTING, 0, Side.BUY, TimeInForce.GTC, 1, 1));
+        run(1000);
+    }
+
+    @Test
+    void everyRequestIsSentOnceHoweverLongItWaits() {
+        long before = forwarded();
+        flood();
+        ann.send(buy("LATE", 1, 1, 1));
+
+        run(7000);
+        assertThat(crowd).filteredOn(member -> member.accepted.isEmpty()).isNotEmpty();
+        awaitCrowd();
+
+        assertThat(forwarded() - before).isEqualTo(CROWD * ORDERS_EACH + 1);
+        ann.expectOnly("150=0|11=LATE");
+    }
+
+    @Test
+    void aNewLeaderCostsOneMoreCopyAtMost() {
+        long before = forwarded();
+        flood();
+
+        leader().stop(false, Duration.ofSeconds(1));
+        awaitCrowd();
+
+        assertThat(forwarded() - before).isLessThanOrEqualTo(2 * CROWD * ORDERS_EACH);
+    }
+
+    @Test
+    void aCancelGoesFirstHoweverLongItsConnectionHasWaited() {
+        flood();
+        trader.offer(order(3, LATE));
+        run(5000);
+
+        trader.offer(new Request().cancel(2, CANCEL, 0, RESTING));
+        run(1500);
+
+        assertThat(trader.accepted).containsExactlyInAnyOrder(RESTING, CANCEL);
+    }
+
+    private void flood() {
+        machines(Role.FUNDS).forEach(member -> member.host.disk().syncTakesUpTo(Duration.ofMillis(500)));
+        for (Member member : crowd) {
+            for (long id = 0; id < ORDERS_EACH; id++) {
+                member.offer(order(FIRST_CROWDS_ACCOUNT + member.index % 30, member.index * ORDERS_EACH + id));
+            }
+        }
+        run(200);
+    }
+
+    private void awaitCrowd() {
+        await(() -> crowd.stream().allMatch(member -> member.accepted.size() == ORDERS_EACH));
+    }
+
+    private long forwarded() {
+        return machines(Role.GATEWAY).stream()
+                .mapToLong(gateway -> gateway.vital(Vital.GATEWAY_REQUESTS_TOTAL))
+                .sum();
+    }
+
+    private static Request order(long account, long id) {
+        return new Request().limit(account, id, 0, Side.BUY, TimeInForce.IOC, 1, 1);
+    }
+
+    private final class Member {
+        final long index;
+        final Host host;
+        final Client client;
+        final Set<Long> accepted = new HashSet<>();
+
+        Member(long index, Accounts followed) {
+            this.index = index;
+            host = world.host("member-" + index);
+            client = host.start(platform -> new Client(
+                    platform, cluster.blueprint.clientOptions((int) index).accounts(followed), report -> {
+                        if (report.event == Event.ACCEPTED) {
+                            accepted.add(report.clientOrderId);
+                        }
+                    }));
+        }
+
+        void offer(Request request) {
+            host.post(() -> assertThat(client.offer(request, 0)).isTrue());
+        }
+    }
+}

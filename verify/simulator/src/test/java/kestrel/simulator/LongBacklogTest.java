@@ -6,7 +6,8 @@ import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.stream.LongStream;
+import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
 import kestrel.client.Client;
 import kestrel.client.Event;
 import kestrel.pipeline.health.Vital;
@@ -24,14 +25,14 @@ import org.junit.jupiter.api.Test;
 @Tag("slow")
 class LongBacklogTest extends FixScene {
     private static final int CROWD = 120;
-    private static final int ORDERS_EACH = 200;
+    private static final int ORDERS_EACH = 600;
     private static final long FIRST_CROWDS_ACCOUNT = 10;
     private static final long RESTING = 1;
     private static final long LATE = 2;
     private static final long CANCEL = 3;
 
     private final Member trader = new Member(0, Accounts.range(2, 3));
-    private final List<Member> crowd = LongStream.rangeClosed(1, CROWD)
+    private final List<Member> crowd = IntStream.rangeClosed(1, CROWD)
             .mapToObj(index -> new Member(index, Accounts.none()))
             .toList();
 
@@ -49,9 +50,10 @@ class LongBacklogTest extends FixScene {
     void everyRequestIsSentOnceHoweverLongItWaits() {
         long before = forwarded();
         flood();
-        ann.send(buy("LATE", 1, 1, 1));
 
         run(7000);
+        ann.send(buy("LATE", 1, 1, 1));
+        run(4000);
         assertThat(crowd).filteredOn(member -> member.accepted.isEmpty()).isNotEmpty();
         awaitCrowd();
 
@@ -60,14 +62,15 @@ class LongBacklogTest extends FixScene {
     }
 
     @Test
-    void aNewLeaderCostsOneMoreCopyAtMost() {
+    void eachNewLeaderOrConnectionCostsOneMoreCopyAtMost() {
         long before = forwarded();
         flood();
 
         leader().stop(false, Duration.ofSeconds(1));
         awaitCrowd();
 
-        assertThat(forwarded() - before).isLessThanOrEqualTo(2 * CROWD * ORDERS_EACH);
+        long moves = crowd.stream().mapToLong(member -> member.client.reconnects()).sum();
+        assertThat(forwarded() - before).isLessThanOrEqualTo((2 * CROWD + moves) * ORDERS_EACH);
     }
 
     @Test
@@ -84,9 +87,11 @@ class LongBacklogTest extends FixScene {
 
     private void flood() {
         machines(Role.FUNDS).forEach(member -> member.host.disk().syncTakesUpTo(Duration.ofMillis(500)));
+        RandomGenerator ids = world.newRandom();
         for (Member member : crowd) {
-            for (long id = 0; id < ORDERS_EACH; id++) {
-                member.offer(order(FIRST_CROWDS_ACCOUNT + member.index % 30, member.index * ORDERS_EACH + id));
+            for (int i = 0; i < ORDERS_EACH; i++) {
+                // A round takes so many bytes, and requests that are alike have few.
+                member.offer(order(ids.nextLong(FIRST_CROWDS_ACCOUNT, ACCOUNTS), ids.nextLong(1, Long.MAX_VALUE)));
             }
         }
         run(200);
@@ -107,16 +112,14 @@ class LongBacklogTest extends FixScene {
     }
 
     private final class Member {
-        final long index;
         final Host host;
         final Client client;
         final Set<Long> accepted = new HashSet<>();
 
-        Member(long index, Accounts followed) {
-            this.index = index;
+        Member(int index, Accounts followed) {
             host = world.host("member-" + index);
             client = host.start(platform -> new Client(
-                    platform, cluster.blueprint.clientOptions((int) index).accounts(followed), report -> {
+                    platform, cluster.blueprint.clientOptions(index).accounts(followed), report -> {
                         if (report.event == Event.ACCEPTED) {
                             accepted.add(report.clientOrderId);
                         }

@@ -40,7 +40,8 @@ final class Attachments {
     }
 
     Attachment newAttachment(int partition, long session) {
-        Attachment made = new Attachment(partition, session, window, inOrder, rank.orElseGet(platform::wallMicros), platform.random());
+        Attachment made = new Attachment(
+                partition, session, window, inOrder, rank.orElseGet(platform::wallMicros), platform.random());
         if (rank.isPresent()) {
             made.neverTakeOver();
         }

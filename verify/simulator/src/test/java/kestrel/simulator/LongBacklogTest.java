@@ -68,7 +68,8 @@ class LongBacklogTest extends FixScene {
         leader().stop(false, Duration.ofSeconds(1));
         awaitCrowd();
 
-        long moves = crowd.stream().mapToLong(member -> member.client.reconnects()).sum();
+        long moves =
+                crowd.stream().mapToLong(member -> member.client.reconnects()).sum();
         assertThat(forwarded() - before).isLessThanOrEqualTo((2 * CROWD + moves) * ORDERS_EACH);
     }
 
@@ -117,8 +118,8 @@ class LongBacklogTest extends FixScene {
 
         Member(int index, Accounts followed) {
             host = world.host("member-" + index);
-            client = host.start(platform -> new Client(
-                    platform, cluster.blueprint.clientOptions(index).accounts(followed), report -> {
+            client = host.start(platform ->
+                    new Client(platform, cluster.blueprint.clientOptions(index).accounts(followed), report -> {
                         if (report.event == Event.ACCEPTED) {
                             accepted.add(report.clientOrderId);
                         }

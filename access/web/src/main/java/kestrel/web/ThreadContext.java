@@ -156,7 +156,13 @@ final class ThreadContext {
         return session;
     }
 
-    private record Use(Key key, boolean protects) {}
+    private record Use(Key key, boolean protects) {
+        /** A whole key's hash would be worked out for each request. Its id keeps its own. */
+        @Override
+        public int hashCode() {
+            return key.id().hashCode();
+        }
+    }
 
     /** The error to answer with. A bug is also noted for the operator. */
     HttpError explain(Throwable thrown) {

@@ -2,8 +2,10 @@ package kestrel.platform;
 
 import java.util.Comparator;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.NavigableSet;
+import java.util.SequencedSet;
 import java.util.TreeSet;
 
 /**
@@ -12,7 +14,7 @@ import java.util.TreeSet;
  */
 final class MemoryPool {
     private static final Comparator<Entry> LARGEST_THEN_OLDEST =
-            Comparator.<Entry>comparingLong(entry -> -entry.bytes).thenComparingLong(entry -> entry.number);
+            Comparator.<Entry>comparingLong(entry -> -entry.sortedBytes).thenComparingLong(entry -> entry.number);
 
     private static final class Group {
         final NavigableSet<Entry> staying = new TreeSet<>(LARGEST_THEN_OLDEST);
@@ -26,6 +28,10 @@ final class MemoryPool {
         private final Group group;
         private final Runnable onEvicted;
         private long bytes;
+        /** What it had when it got its place in its group's order. */
+        private long sortedBytes;
+
+        private boolean isUnsorted;
         private boolean evicted;
 
         private Entry(String keyId, Runnable onEvicted) {
@@ -49,12 +55,17 @@ final class MemoryPool {
                 leavingBytes += more;
                 return;
             }
-            unlist();
             bytes += more;
-            group.staying.add(this);
-            group.stayingBytes += bytes;
-            stayingBytes += bytes;
+            group.stayingBytes += more;
+            stayingBytes += more;
+            if (!isUnsorted) {
+                isUnsorted = true;
+                unsorted.add(this);
+            }
             while (stayingBytes > limitBytes) {
+                while (!unsorted.isEmpty()) {
+                    unsorted.removeFirst().sort();
+                }
                 heaviest().staying.getFirst().evict();
             }
         }
@@ -79,7 +90,15 @@ final class MemoryPool {
             onEvicted.run();
         }
 
+        private void sort() {
+            group.staying.remove(this);
+            sortedBytes = bytes;
+            isUnsorted = false;
+            group.staying.add(this);
+        }
+
         private void unlist() {
+            unsorted.remove(this);
             group.staying.remove(this);
             group.stayingBytes -= bytes;
             stayingBytes -= bytes;
@@ -89,6 +108,9 @@ final class MemoryPool {
     final long limitBytes;
 
     private final Map<String, Group> groups = new LinkedHashMap<>();
+    /** Those whose size has changed. A busy connection's does with every write, and the order matters only for an eviction. */
+    private final SequencedSet<Entry> unsorted = new LinkedHashSet<>();
+
     private long stayingBytes;
     /** Of entries that have been evicted and not yet removed. */
     private long leavingBytes;

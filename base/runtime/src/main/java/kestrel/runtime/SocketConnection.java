@@ -311,6 +311,10 @@ final class SocketConnection extends ChannelInboundHandlerAdapter implements Con
         if (++pacedWrites % WRITES_PER_SAMPLE == 0) {
             leastGapNanos = Math.min(leastGapNanos, Pacer.leastGapNanos(Transport.roundTripNanos(socket())));
         }
+        // A client that is far away says nothing of what this machine's packets cost.
+        if (socket().parent() == null) {
+            network.onDialledGap(leastGapNanos);
+        }
         dueNanos = network.pacer().onWrite(loop.nanos(), leastGapNanos, dueNanos);
     }
 

@@ -86,13 +86,16 @@ final class SocketNetwork implements Network {
     private final Map<Tls, Network> secured = new HashMap<>();
     private final Pacer pacer =
             new Pacer(() -> ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime());
+    private final Pacer handOverPacer = new Pacer(() -> 0);
     private final Resolver resolver;
     /** Other loops read it. */
     private final Map<Address, Supplier<Connection.Listener>> crowdListeners = new ConcurrentHashMap<>();
 
-    private final List<LoopChannel> linkChannels = new ArrayList<>();
+    private final List<LoopLink.Side> linkSides = new ArrayList<>();
     private @Nullable LoopLink link;
     private long noteAtNanos;
+    /** Other loops read it. */
+    private volatile long dialledGapNanos;
 
     SocketNetwork(EventLoop loop, EventLoopGroup netty, EventLoop.Options options) {
         this.loop = loop;
@@ -139,12 +142,12 @@ final class SocketNetwork implements Network {
         return crowdListeners.get(address);
     }
 
-    void flushEachTurn(LoopChannel channel) {
-        linkChannels.add(channel);
+    void flushEachTurn(LoopLink.Side side) {
+        linkSides.add(side);
     }
 
-    void stopFlushing(LoopChannel channel) {
-        linkChannels.remove(channel);
+    void stopFlushing(LoopLink.Side side) {
+        linkSides.remove(side);
     }
 
     /** Peers that cannot agree try again many times a second, so few of the failures are noted. */
@@ -237,14 +240,30 @@ final class SocketNetwork implements Network {
         return pacer;
     }
 
+    Pacer handOverPacer() {
+        return handOverPacer;
+    }
+
+    /** The least gap of the paced connection that this loop dialled and has written to last. It is zero if there is none. */
+    long dialledGapNanos() {
+        return dialledGapNanos;
+    }
+
+    void onDialledGap(long leastGapNanos) {
+        // A volatile write is a fence.
+        if (dialledGapNanos != leastGapNanos) {
+            dialledGapNanos = leastGapNanos;
+        }
+    }
+
     /**
      * Ends a turn, and returns when another is needed: when a paced write is due, or at once if so much left that a
      * sender may have been waiting for room.
      */
     long flush() {
         long dueNanos = crowdSockets.flush();
-        for (int i = 0; i < linkChannels.size(); i++) {
-            linkChannels.get(i).dispatch();
+        for (int i = 0; i < linkSides.size(); i++) {
+            dueNanos = Math.min(dueNanos, linkSides.get(i).flush());
         }
         int kept = 0;
         for (int i = 0; i < unflushed.size(); i++) {

@@ -109,7 +109,7 @@ final class BinaryApi implements Agent {
         bugs = new BugNotes(platform);
         this.platform = platform;
         this.limits = limits;
-        shares = new ConnectionShares(limits.connections());
+        shares = new ConnectionShares(limits.connections(), memory::filesForKeys);
         network.listenToCrowd(address, () -> new BinaryConnection(this));
     }
 

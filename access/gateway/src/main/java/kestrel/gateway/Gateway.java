@@ -58,7 +58,8 @@ public final class Gateway implements Agent {
                 new MemoryBudget(
                         MemoryBudget.usableBytes(
                                 platform.heapBytes(), mesh.spec().tuning().get(Setting.MEMORY_BYTES)),
-                        mesh.spec().tls() != null));
+                        mesh.spec().tls() != null,
+                        platform::freeFiles));
         degradeWhile(() -> condition.degradation() != null);
         drainDelayNanos = mesh.spec().tuning().nanos(Setting.DRAIN_DELAY_MS);
         isStalled = leaders::isStalled;

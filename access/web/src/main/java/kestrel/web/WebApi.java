@@ -14,13 +14,14 @@ import kestrel.platform.ConnectionShares;
 public final class WebApi implements ApiServer {
     private final List<Route> routes;
     private final Prices prices;
-    private final ConnectionShares shares = new ConnectionShares(MAX_CONNECTIONS);
+    private final ConnectionShares shares;
     private final LedgerPages ledger;
     private final MarketPolls marketPolls;
     private final Map<ApiLoop, ThreadContext> threads = new ConcurrentHashMap<>();
 
     /** {@code more} are served beside the trading API, which has {@code /openapi.json} and {@code /v1/}. */
     public WebApi(ApiServers apis, LedgerSource source, List<Route> more) {
+        shares = new ConnectionShares(MAX_CONNECTIONS, apis.memory()::filesForKeys);
         prices = new Prices(apis.marketData());
         ledger = new LedgerPages(apis.site().spec().secret(), source);
         marketPolls = new MarketPolls(ledger);

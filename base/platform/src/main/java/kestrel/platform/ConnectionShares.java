@@ -2,16 +2,20 @@ package kestrel.platform;
 
 import java.util.HashMap;
 import java.util.Map;
+import java.util.function.LongSupplier;
 
-/** Keeps one key from taking all of a port's connections. Safe from any thread. */
+/** Keeps one key from taking all of a port's connections, or of the files that the process may open. Safe from any thread. */
 public final class ConnectionShares {
     /** So one key can have seven eighths, and the next seven eighths of the rest. */
     private static final int HELD_PER_FREE = 7;
 
     private final Map<String, Integer> held = new HashMap<>();
+    private final LongSupplier freeFiles;
     private int free;
 
-    public ConnectionShares(int connections) {
+    /** See {@link MemoryBudget#filesForKeys}. */
+    public ConnectionShares(int connections, LongSupplier freeFiles) {
+        this.freeFiles = freeFiles;
         free = connections;
     }
 
@@ -20,7 +24,7 @@ public final class ConnectionShares {
     }
 
     public synchronized boolean tryTake(String keyId) {
-        if (held.getOrDefault(keyId, 0) >= (long) HELD_PER_FREE * free) {
+        if (held.getOrDefault(keyId, 0) >= HELD_PER_FREE * Math.min(free, freeFiles.getAsLong())) {
             return false;
         }
         held.merge(keyId, 1, Integer::sum);

@@ -1,6 +1,7 @@
 package kestrel.platform;
 
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -11,6 +12,9 @@ import org.jspecify.annotations.Nullable;
 public final class MemoryBudget {
     /** The most connections that have shown no key. A small heap holds fewer. */
     public static final int MAX_STRANGERS = 16_384;
+
+    /** So many strangers may stay however short the process is of files, or none would last until it had shown its key. */
+    public static final int FEW_STRANGERS = 64;
 
     /** What no key's id is. */
     public static final String NO_KEY = "";
@@ -128,10 +132,17 @@ public final class MemoryBudget {
     private final AtomicBoolean longListTaken = new AtomicBoolean();
     private final long connectionBytes;
     private final long heapBytes;
+    private final LongSupplier freeFiles;
 
     /** {@code encrypted} is whether clients' connections use TLS. */
     public MemoryBudget(long heapBytes, boolean encrypted) {
+        this(heapBytes, encrypted, () -> Integer.MAX_VALUE);
+    }
+
+    /** See {@link Platform#freeFiles}. */
+    public MemoryBudget(long heapBytes, boolean encrypted, LongSupplier freeFiles) {
         this.heapBytes = heapBytes;
+        this.freeFiles = freeFiles;
         strangers = new MemoryPool(heapBytes / 16);
         fixed = new ByteShares(Math.max(heapBytes - YOUNG_BYTES, heapBytes / 4) / 3);
         waiting = new MemoryPool(heapBytes / 6);
@@ -179,8 +190,13 @@ public final class MemoryBudget {
         return connectionBytes;
     }
 
+    /** How many more sockets keys may have. Those of strangers count as free, since they make room. */
+    public synchronized long filesForKeys() {
+        return freeFiles.getAsLong() + strangers.count(NO_KEY);
+    }
+
     /**
-     * The largest strangers make room for it, and then the oldest, so a client that shows its key at once always gets in.
+     * The largest strangers make room for it, in memory and in files, and then the oldest, so a client that shows its key at once always gets in.
      *
      * @param onEvicted runs at most once, on any thread and with the budget locked, so it must only pass the word on. Whoever
      *     gets it frees the memory without waiting for the peer, and closes the holder
@@ -189,6 +205,9 @@ public final class MemoryBudget {
         Holder holder = new Holder(onEvicted);
         holder.entry = strangers.enter(NO_KEY, holder::evict);
         holder.entry.add(Math.max(connectionBytes, Math.ceilDiv(strangers.limitBytes, MAX_STRANGERS)));
+        if (strangers.count(NO_KEY) > FEW_STRANGERS && freeFiles.getAsLong() < 0) {
+            strangers.evictOne();
+        }
         return holder;
     }
 

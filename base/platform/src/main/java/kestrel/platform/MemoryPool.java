@@ -63,10 +63,7 @@ final class MemoryPool {
                 unsorted.add(this);
             }
             while (stayingBytes > limitBytes) {
-                while (!unsorted.isEmpty()) {
-                    unsorted.removeFirst().sort();
-                }
-                heaviest().staying.getFirst().evict();
+                evictOne();
             }
         }
 
@@ -123,6 +120,19 @@ final class MemoryPool {
 
     Entry enter(String keyId, Runnable onEvicted) {
         return new Entry(keyId, onEvicted);
+    }
+
+    /** How many entries the key has that have not been evicted. */
+    int count(String keyId) {
+        Group group = groups.get(keyId);
+        return group == null ? 0 : group.staying.size();
+    }
+
+    void evictOne() {
+        while (!unsorted.isEmpty()) {
+            unsorted.removeFirst().sort();
+        }
+        heaviest().staying.getFirst().evict();
     }
 
     private Group heaviest() {

@@ -47,6 +47,11 @@ public interface Platform {
     /** The most that the heap may hold. It never changes, and any thread may ask. */
     long heapBytes();
 
+    /** How many more sockets clients may open and still leave some for arrivals. It may be negative, and any thread may ask. */
+    default long freeFiles() {
+        return Integer.MAX_VALUE;
+    }
+
     /** What the heap holds now, with its garbage. */
     default long usedHeapBytes() {
         return 0;

@@ -291,6 +291,11 @@ public final class EventLoop implements Platform, AutoCloseable {
     }
 
     @Override
+    public long freeFiles() {
+        return OpenFiles.free();
+    }
+
+    @Override
     public boolean polls() {
         return (ownsCore && isAwaited) || options.spin();
     }

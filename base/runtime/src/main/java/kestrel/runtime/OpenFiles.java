@@ -33,8 +33,16 @@ public final class OpenFiles {
         return true;
     }
 
+    /** See {@link kestrel.platform.Platform#freeFiles}. */
+    static long free() {
+        long clients = CLIENTS.get();
+        return clients <= FEW_CLIENTS ? Integer.MAX_VALUE : Room.CLIENTS - Room.FOR_ARRIVALS - clients;
+    }
+
     private static final class Room {
-        static final long CLIENTS = Math.max(limit() / 2, limit() - RESERVE);
+        static final long CLIENTS = Math.clamp(limit() - RESERVE, Math.min(limit() / 2, Integer.MAX_VALUE), Integer.MAX_VALUE);
+        /** For sockets that have yet to be read, and for those that have been evicted and have yet to close. */
+        static final long FOR_ARRIVALS = Math.min(CLIENTS / 8, 256);
     }
 
     /** {@link Long#MAX_VALUE} where the system states none. */

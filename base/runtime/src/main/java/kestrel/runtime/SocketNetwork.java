@@ -163,7 +163,8 @@ final class SocketNetwork implements Network {
         SocketConnection connection = new SocketConnection(
                 loop, this, listener, new FrameReader(space), tls == null ? null : () -> tls.accept(buffers));
         if (tls != null) {
-            if (handshakes.size() >= maxHandshakes) {
+            if (handshakes.size() >= maxHandshakes
+                    || (handshakes.size() >= MemoryBudget.FEW_STRANGERS && OpenFiles.free() < 0)) {
                 handshakes.getFirst().lost("too many TLS handshakes are under way");
             }
             handshakes.add(connection);

@@ -7,7 +7,8 @@ import kestrel.platform.ConnectionShares;
 import org.junit.jupiter.api.Test;
 
 class ConnectionSharesTest {
-    private final ConnectionShares shares = new ConnectionShares(800);
+    private long freeFiles = Integer.MAX_VALUE;
+    private final ConnectionShares shares = new ConnectionShares(800, () -> freeFiles);
 
     @Test
     void keysThatTakeAllTheyCanLeaveRoomForAnother() {
@@ -17,6 +18,15 @@ class ConnectionSharesTest {
 
         IntStream.range(0, 700).forEach(_ -> shares.release("first"));
         assertThat(takeAll("first")).isGreaterThan(600);
+    }
+
+    @Test
+    void soTheyDoWhereFilesRunOutFirst() {
+        for (freeFiles = 400; shares.tryTake("first"); ) {
+            freeFiles--;
+        }
+        assertThat(freeFiles).isEqualTo(50);
+        assertThat(shares.tryTake("second")).isTrue();
     }
 
     private long takeAll(String keyId) {

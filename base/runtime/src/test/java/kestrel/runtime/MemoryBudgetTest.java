@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import kestrel.platform.MemoryBudget;
@@ -65,6 +66,32 @@ class MemoryBudgetTest {
         for (int i = 0; i < 2000; i++) {
             assertThat(budget.open(() -> {}).isEvicted()).isFalse();
         }
+    }
+
+    @Test
+    void strangersMakeRoomWhenFilesRunShortAndKeysMayCountOnTheirs() {
+        List<Integer> gone = new ArrayList<>();
+        AtomicInteger opened = new AtomicInteger();
+        MemoryBudget few = new MemoryBudget(384 * MIB, false, () -> 100 - opened.get() + gone.size());
+        while (opened.get() < 103) {
+            int number = opened.incrementAndGet();
+            few.open(() -> gone.add(number));
+        }
+
+        assertThat(gone).containsExactly(1, 2, 3);
+        assertThat(few.filesForKeys()).isEqualTo(100);
+    }
+
+    @Test
+    void theLargestConnectionIsFoundByWhatItHoldsNow() {
+        MemoryBudget.Meter shrunk = hold("hog", "shrunk", 0).newMeter();
+        MemoryBudget.Meter grown = hold("hog", "grown", 0).newMeter();
+        assertThat(shrunk.set(30 * MIB)).isTrue();
+        hold("hog", "first", 31 * MIB);
+        assertThat(shrunk.set(MIB)).isTrue();
+
+        assertThat(grown.set(60 * MIB)).isFalse();
+        assertThat(evicted).containsExactly("first", "grown");
     }
 
     @Test

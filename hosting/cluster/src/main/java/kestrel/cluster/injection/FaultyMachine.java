@@ -132,6 +132,11 @@ public final class FaultyMachine implements Platform {
     }
 
     @Override
+    public long freeFiles() {
+        return real.freeFiles();
+    }
+
+    @Override
     public boolean polls() {
         return real.polls();
     }

@@ -40,7 +40,8 @@ public final class OpenFiles {
     }
 
     private static final class Room {
-        static final long CLIENTS = Math.clamp(limit() - RESERVE, Math.min(limit() / 2, Integer.MAX_VALUE), Integer.MAX_VALUE);
+        static final long CLIENTS =
+                Math.clamp(limit() - RESERVE, Math.min(limit() / 2, Integer.MAX_VALUE), Integer.MAX_VALUE);
         /** For sockets that have yet to be read, and for those that have been evicted and have yet to close. */
         static final long FOR_ARRIVALS = Math.min(CLIENTS / 8, 256);
     }

@@ -26,7 +26,6 @@ import kestrel.protocol.Outcome;
 import kestrel.protocol.Pair;
 import kestrel.protocol.PublicIds;
 import kestrel.protocol.Side;
-import kestrel.protocol.TextIds;
 import kestrel.protocol.Words;
 import org.jspecify.annotations.Nullable;
 
@@ -85,6 +84,9 @@ final class Execution {
     /** Short reports store their reasons as differences from this. */
     private static final String USUAL_REASON = "cancelled";
 
+    /** Never changed. */
+    private static final ClOrdId USUAL_REASON_TEXT = new ClOrdId().set(USUAL_REASON);
+
     private static final Pattern LEVEL_NAME = Pattern.compile("[0-9]+\\.[BS]\\.[0-9]+");
     private static final Side[] SIDES = Side.values();
     private static final int AVERAGE_EXTRA_DIGITS = 8;
@@ -103,13 +105,13 @@ final class Execution {
     long timeMicros;
 
     Side side = Side.BUY;
-    /** Its label is the ClOrdID, or empty for an order known by its number. */
-    OrderState order = OrderState.NONE;
+    /** Its label is the ClOrdID. */
+    final OrderImage order = new OrderImage();
 
     /** For an event: see {@link OrderTable#firstTradeAfter}. It is not sent. */
     long firstTrade;
 
-    String origClOrdId = "";
+    final ClOrdId origClOrdId = new ClOrdId();
     /** Why the order ended. */
     String reason = "";
 
@@ -145,25 +147,33 @@ final class Execution {
 
     private int flags;
 
+    /** A reason is stored as a ClOrdID is. */
+    private final ClOrdId reasonText = new ClOrdId();
+
     /** The OrderID of the report that is being rendered, which an ending's ExecID repeats. */
     private final TextBuffer ownName = new TextBuffer(0);
 
     Execution start(char execType, long newAccount, long id, int newPair, Side newSide, OrderState state) {
+        order.set(state);
+        return start(execType, newAccount, id, newPair, newSide);
+    }
+
+    /** For a report whose {@link #order} has been set. */
+    Execution start(char execType, long newAccount, long id, int newPair, Side newSide) {
         type = execType;
         account = newAccount;
         orderId = id;
         level = false;
         pair = newPair;
         side = newSide;
-        order = state;
-        status = openStatus(state);
+        status = openStatus(order.filled, order.total);
         pairSeq = 0;
         firstTrade = 0;
         keptPublicId = 0;
         namesAccount = false;
         flags = 0;
         timeMicros = 0;
-        origClOrdId = "";
+        origClOrdId.clear();
         reason = "";
         return this;
     }
@@ -202,11 +212,13 @@ final class Execution {
     }
 
     static char openStatus(OrderState state) {
-        return state.filled() == 0
+        return openStatus(state.filled(), state.total());
+    }
+
+    private static char openStatus(long filled, long total) {
+        return filled == 0
                 ? OrdStatusValues.New
-                : state.filled() < state.total() || state.total() == 0
-                        ? OrdStatusValues.PartiallyFilled
-                        : OrdStatusValues.Filled;
+                : filled < total || total == 0 ? OrdStatusValues.PartiallyFilled : OrdStatusValues.Filled;
     }
 
     static boolean isFinal(char status) {
@@ -248,7 +260,7 @@ final class Execution {
                         | (hasPublicId ? HAS_PUBLIC_ID : 0)
                         | (namesAccount ? NAMES_ACCOUNT : 0)
                         | (keptPublicId == 0 ? 0 : KEPT_PLACE)
-                        | (order.conditions().needOwnRecord() ? HAS_CONDITIONS : 0));
+                        | (order.conditions.needOwnRecord() ? HAS_CONDITIONS : 0));
         if (keptPublicId != 0) {
             out.signed(keptPublicId);
         }
@@ -261,20 +273,20 @@ final class Execution {
         if (firstTrade != 0) {
             out.varint(firstTrade);
         }
-        writeText(order.label(), baseline == null ? null : baseline.label(), out);
-        out.varint(order.price()).varint(order.total());
+        writeText(order.label, baseline == null ? null : baseline.label(), out);
+        out.varint(order.price).varint(order.total);
         if ((leftOut & UNFILLED) == 0) {
-            out.varint(order.filled()).varint(order.valueOrStopPrice());
+            out.varint(order.filled).varint(order.valueOrStopPrice());
         }
-        if (order.conditions().needOwnRecord()) {
-            order.conditions().write(out);
+        if (order.conditions.needOwnRecord()) {
+            order.conditions.write(out);
         }
-        writeText(origClOrdId, baseline == null ? null : order.label(), out);
+        writeText(origClOrdId, baseline == null ? null : order.label, out);
         if (baseline != null && (leftOut & ID_OF_NAME) == 0) {
             out.varint(orderId);
         }
         if ((leftOut & FOR_USUAL_REASON) == 0) {
-            writeText(reason, baseline == null ? null : USUAL_REASON, out);
+            writeText(reasonText.set(reason), baseline == null ? null : USUAL_REASON_TEXT, out);
         }
         switch (type) {
             case ExecTypeValues.New, ExecTypeValues.Replaced, ExecTypeValues.Canceled -> out.varint(locked);
@@ -288,30 +300,35 @@ final class Execution {
 
     /** The flags of what a short report can leave out. */
     private int derivable() {
-        return (TextIds.of(firstName()) == orderId ? ID_OF_NAME : 0)
-                | ((order.filled() | order.valueOrStopPrice()) == 0 ? UNFILLED : 0)
+        return (firstName().id() == orderId ? ID_OF_NAME : 0)
+                | ((order.filled | order.valueOrStopPrice()) == 0 ? UNFILLED : 0)
                 | (reason.equals(usualReason()) ? FOR_USUAL_REASON : 0);
     }
 
     /** The earliest ClOrdID that the report has. Unless the order was replaced before, its id is this one's. */
-    private String firstName() {
-        return origClOrdId.isEmpty() ? order.label() : origClOrdId;
+    private ClOrdId firstName() {
+        return origClOrdId.isEmpty() ? order.label : origClOrdId;
     }
 
     private String usualReason() {
         return type == ExecTypeValues.Canceled ? USUAL_REASON : "";
     }
 
-    private static void writeText(String text, @Nullable String like, Encoder out) {
+    private static void writeText(ClOrdId text, @Nullable ClOrdId like, Encoder out) {
         if (like == null) {
-            out.ascii(text);
+            text.write(out);
         } else {
-            Baseline.writeText(text, like, out);
+            text.writeLike(like, out);
         }
     }
 
-    private static String readText(@Nullable String like, Decoder in) {
-        return like == null ? in.text() : Baseline.readText(like, in);
+    private static ClOrdId readText(ClOrdId text, @Nullable ClOrdId like, Decoder in) {
+        if (like == null) {
+            text.read(in);
+        } else {
+            text.readLike(like, in);
+        }
+        return text;
     }
 
     private void writeTrade(Encoder out) {
@@ -319,7 +336,8 @@ final class Execution {
         var _ = rebate == 0 ? out.flag(maker) : out.u8(REBATED).varint(rebate);
     }
 
-    void read(Decoder in, long madeMillis, @Nullable Baseline baseline) {
+    /** {@code knownId} is the OrderID if the caller has it, or zero. */
+    void read(Decoder in, long madeMillis, @Nullable Baseline baseline, long knownId) {
         int stored = in.u8();
         type = (char) (stored & ~TIMED);
         int storedStatus = in.u8();
@@ -336,20 +354,19 @@ final class Execution {
         timeMicros = (stored & TIMED) == 0 ? 0 : TimeUnit.MILLISECONDS.toMicros(madeMillis) - in.signed();
         tradeTimeMicros = type == ExecTypeValues.TradeCancel ? in.varint() : timeMicros;
         firstTrade = (storedStatus & TRADED) == 0 ? 0 : in.varint();
-        String label = readText(baseline == null ? null : baseline.label(), in);
+        readText(order.label, baseline == null ? null : baseline.label(), in);
         boolean isUnfilled = (storedSide & UNFILLED) != 0;
-        order = OrderState.stored(
-                label, in.varint(), in.varint(), isUnfilled ? 0 : in.varint(), isUnfilled ? 0 : in.varint());
+        order.setStored(in.varint(), in.varint(), isUnfilled ? 0 : in.varint(), isUnfilled ? 0 : in.varint());
         if ((storedSide & HAS_CONDITIONS) != 0) {
-            order = order.with(Conditions.read(in));
+            order.conditions = Conditions.read(in);
         }
-        origClOrdId = readText(baseline == null ? null : label, in);
+        readText(origClOrdId, baseline == null ? null : order.label, in);
         if (baseline != null) {
-            orderId = (storedSide & ID_OF_NAME) != 0 ? TextIds.of(firstName()) : in.varint();
+            orderId = (storedSide & ID_OF_NAME) == 0 ? in.varint() : knownId != 0 ? knownId : firstName().id();
         }
         reason = (storedSide & FOR_USUAL_REASON) != 0
                 ? usualReason()
-                : readText(baseline == null ? null : USUAL_REASON, in);
+                : readText(reasonText, baseline == null ? null : USUAL_REASON_TEXT, in).toString();
         switch (type) {
             case ExecTypeValues.New, ExecTypeValues.Replaced, ExecTypeValues.Canceled -> locked = in.varint();
             case ExecTypeValues.Trade, ExecTypeValues.TradeCancel -> {
@@ -385,13 +402,13 @@ final class Execution {
         }
         TextBuffer name = name(ownName.clear());
         wire.put(FIX44Tags.OrderID, name);
-        if (!order.label().isEmpty()) {
-            wire.put(FIX44Tags.ClOrdID, order.label());
+        if (!order.label.isEmpty()) {
+            wire.put(FIX44Tags.ClOrdID, order.label.bytes(), order.label.length());
         } else if (!reason.equals(MISSED) && !reversal) {
             wire.put(FIX44Tags.ClOrdID, orderId);
         }
         if (!origClOrdId.isEmpty()) {
-            wire.put(FIX44Tags.OrigClOrdID, origClOrdId);
+            wire.put(FIX44Tags.OrigClOrdID, origClOrdId.bytes(), origClOrdId.length());
         }
         if (reversal) {
             wire.put(FIX44Tags.ExecRefID, execId(wire.text(), history));
@@ -404,37 +421,37 @@ final class Execution {
                 .put(FIX44Tags.Symbol, market.name())
                 .put(FIX44Tags.Side, code(side));
         // An order that was placed in a gap may end before its terms are known.
-        if (order.total() != 0) {
-            wire.put(FIX44Tags.OrderQty, order.total(), lot).put(FIX44Tags.OrdType, Terms.codeOf(order.type()));
+        if (order.total != 0) {
+            wire.put(FIX44Tags.OrderQty, order.total, lot).put(FIX44Tags.OrdType, Terms.codeOf(order.type()));
         } else if (type == ExecTypeValues.New) {
             // A buy by amount locks exactly that amount.
             wire.put(FIX44Tags.CashOrderQty, locked, markets.unitSize(market.quote()))
                     .put(FIX44Tags.OrdType, Terms.codeOf(OrderType.MARKET));
         }
-        if (order.price() != 0) {
-            wire.put(FIX44Tags.Price, order.price(), tick);
+        if (order.price != 0) {
+            wire.put(FIX44Tags.Price, order.price, tick);
         }
-        if (order.stopPrice() != 0) {
-            wire.put(FIX44Tags.StopPx, order.stopPrice(), tick);
-        } else if (order.conditions().trail() != 0) {
-            wire.put(FIX44Tags.PegOffsetValue, order.conditions().trail(), tick).put(FIX44Tags.PegOffsetType, '0');
-        } else if (order.conditions().trailBps() != 0) {
-            wire.put(FIX44Tags.PegOffsetValue, order.conditions().trailBps()).put(FIX44Tags.PegOffsetType, '1');
+        if (order.conditions.stopPrice() != 0) {
+            wire.put(FIX44Tags.StopPx, order.conditions.stopPrice(), tick);
+        } else if (order.conditions.trail() != 0) {
+            wire.put(FIX44Tags.PegOffsetValue, order.conditions.trail(), tick).put(FIX44Tags.PegOffsetType, '0');
+        } else if (order.conditions.trailBps() != 0) {
+            wire.put(FIX44Tags.PegOffsetValue, order.conditions.trailBps()).put(FIX44Tags.PegOffsetType, '1');
         }
-        if (order.conditions().displayLots() != 0) {
-            wire.put(FIX44Tags.MaxFloor, order.conditions().displayLots(), lot);
+        if (order.conditions.displayLots() != 0) {
+            wire.put(FIX44Tags.MaxFloor, order.conditions.displayLots(), lot);
         }
         boolean ended = status == OrdStatusValues.Canceled
                 || status == OrdStatusValues.Expired
                 || status == OrdStatusValues.Calculated;
-        wire.put(FIX44Tags.LeavesQty, ended ? 0 : order.open(), lot).put(FIX44Tags.CumQty, order.filled(), lot);
+        wire.put(FIX44Tags.LeavesQty, ended ? 0 : Math.max(0, order.total - order.filled), lot).put(FIX44Tags.CumQty, order.filled, lot);
         wire.put(FIX44Tags.AvgPx, averagePrice(wire.text(), tick)).putTime(FIX44Tags.TransactTime, timeMillis);
         if ((flags & WORKING) != 0) {
             wire.put(FIX44Tags.WorkingIndicator, 'Y');
             if (hasPublicId) {
                 wire.put(FIX44Tags.SecondaryOrderID, keptPublicId != 0 ? keptPublicId : PublicIds.ofOrder(pairSeq));
             }
-        } else if (order.waits() && !ended) {
+        } else if (order.conditions.waits() && !ended) {
             wire.put(FIX44Tags.WorkingIndicator, 'N');
         }
         TextBuffer text = wire.text().ascii(reason);
@@ -447,7 +464,7 @@ final class Execution {
         if (text.size() > 0) {
             wire.put(FIX44Tags.Text, text);
         }
-        if (flags >> DETAIL_SHIFT != 0 || order.conditions().stopLimitPrice() != 0) {
+        if (flags >> DETAIL_SHIFT != 0 || order.conditions.stopLimitPrice() != 0) {
             renderDetails(wire, tick);
         }
         if ((flags & IN_UNCROSS) != 0) {
@@ -478,9 +495,9 @@ final class Execution {
         if (flags >> DETAIL_SHIFT != 0) {
             details.ascii("detail=").ascii(Words.of(Detail.values()[(flags >> DETAIL_SHIFT) - 1]));
         }
-        if (order.conditions().stopLimitPrice() != 0) {
+        if (order.conditions.stopLimitPrice() != 0) {
             details.ascii(details.size() == 0 ? "stop_limit_price=" : " stop_limit_price=")
-                    .multiple(order.conditions().stopLimitPrice(), tick);
+                    .multiple(order.conditions.stopLimitPrice(), tick);
         }
         wire.put(FIX44Tags.EncodedTextLen, (long) details.size()).put(FIX44Tags.EncodedText, details);
     }
@@ -534,20 +551,20 @@ final class Execution {
     /** A level's is like 41.B.9950, with its price in ticks. */
     private TextBuffer name(TextBuffer text) {
         text.number(orderId);
-        return level ? text.ascii(side == Side.BUY ? ".B." : ".S.").number(order.price()) : text;
+        return level ? text.ascii(side == Side.BUY ? ".B." : ".S.").number(order.price) : text;
     }
 
     /** The field is required, and zero is FIX's custom for an average that is not known, as after a fill under an earlier release. */
     private TextBuffer averagePrice(TextBuffer text, Step tick) {
-        long filled = order.filled();
-        if (filled == 0 || order.filledValue() == 0 || order.filledValue() == Long.MAX_VALUE) {
+        long filled = order.filled;
+        if (filled == 0 || order.filledValue == 0 || order.filledValue == Long.MAX_VALUE) {
             return text.put('0');
         }
-        if (order.filledValue() % filled == 0) {
-            return text.multiple(order.filledValue() / filled, tick);
+        if (order.filledValue % filled == 0) {
+            return text.multiple(order.filledValue / filled, tick);
         }
         return text.decimal(tick.size()
-                .multiply(BigDecimal.valueOf(order.filledValue()))
+                .multiply(BigDecimal.valueOf(order.filledValue))
                 .divide(BigDecimal.valueOf(filled), tick.scale() + AVERAGE_EXTRA_DIGITS, RoundingMode.HALF_EVEN));
     }
 }

@@ -9,6 +9,7 @@ import java.util.stream.Stream;
 import kestrel.client.Event;
 import kestrel.client.Report;
 import kestrel.protocol.Action;
+import kestrel.protocol.Conditions;
 import kestrel.protocol.OrderState;
 import kestrel.protocol.Outcome;
 import kestrel.protocol.PublicIds;
@@ -34,6 +35,11 @@ final class Executions {
     private final Reversals reversals;
     private final boolean dropCopy;
     private final Execution execution = new Execution();
+
+    // Of the event that is being reported: its order, the name that the session had for that, and the one that it has given up.
+    private final OrderImage order = new OrderImage();
+    private final ClOrdId known = new ClOrdId();
+    private final ClOrdId before = new ClOrdId();
 
     // The request whose events are passing.
     private int pair = -1;
@@ -97,7 +103,7 @@ final class Executions {
         OrderState state = row != NONE || (cause != null && own) || dropCopy ? stateAfter(event, cause, row) : null;
         if (state != null && side != null) {
             firstTrade = orders.firstTradeAfter(row, event, state);
-            report(event, cause, side, asKnown(state, row), row != NONE);
+            report(event, cause, side, state, row);
         }
     }
 
@@ -105,13 +111,14 @@ final class Executions {
      * The shard's label is not the session's name for an order, if the session had that name for another. And the shard keeps none for an
      * untracked order, to which a drop copy has given the label of a replace.
      */
-    private OrderState asKnown(OrderState state, int row) {
+    private void findKnownName(OrderState state, int row) {
         if (row == NONE || store.tableState() != TableState.EXACT) {
-            return state;
+            known.set(state.label());
         } else if (dropCopy) {
-            return state.label().isEmpty() ? labelled(state, orders.state(row).label()) : state;
+            var _ = state.label().isEmpty() ? known.set(orders.labelOf(row)) : known.set(state.label());
+        } else {
+            orders.copyName(row, known);
         }
-        return labelled(state, orders.nameOf(row));
     }
 
     /** Whether the event is about an order of this session's whose first events are gone. */
@@ -136,12 +143,13 @@ final class Executions {
         if (row == NONE && !dropCopy && sentAs == null) {
             return;
         }
-        OrderState before = row == NONE ? labelled(OrderState.NONE, sentAs == null ? "" : sentAs) : orders.state(row);
-        OrderState told = event.order == null ? counted(before, fill.limit(), fill.total(), event) : event.order;
-        OrderState after = labelled(valued(told, row, event), before.label());
+        OrderState held = row == NONE ? labelled(OrderState.NONE, sentAs == null ? "" : sentAs) : orders.state(row);
+        OrderState told = event.order == null ? counted(held, fill.limit(), fill.total(), event) : event.order;
+        OrderState after = labelled(valued(told, row, event), held.label());
         firstTrade = orders.firstTradeAfter(row, event, after);
         // A drop copy's row may be from an earlier missed fill, and so lack a label that its order has.
-        startFill(event, fill.side(), named(after, id, !dropCopy)).reason = Execution.MISSED;
+        order.set(named(after, id, !dropCopy));
+        startFill(event, fill.side()).reason = Execution.MISSED;
         send(event);
         orders.putOrder(account, id, event.pair, fill.side(), after, firstTrade);
         orders.doubtTerms(orders.find(account, id, event.pair));
@@ -162,21 +170,28 @@ final class Executions {
         // A stop that enters is known by its row, as a maker is.
         own = !dropCopy && !request.isTriggered() && (event.own || store.isOwn(request, announced));
         lastReport = NO_REPORT;
-        if (announced
-                || request.action != Action.NEW
-                || request.isTriggered()
-                || !(own || dropCopy)
-                || orders.hasHad(orders.find(request.account, request.clientOrderId, pair), event.position)) {
+        if (announced || request.action != Action.NEW || request.isTriggered() || !(own || dropCopy)) {
             return;
         }
-        OrderState state = OrderState.ofNew(request);
-        execution.start(ExecTypeValues.New, request.account, request.clientOrderId, pair, request.side, state);
+        int row = orders.find(request.account, request.clientOrderId, pair);
+        if (orders.hasHad(row, event.position)) {
+            return;
+        }
+        noteId(execution.order.setNew(request).label, event, request);
+        execution.start(ExecTypeValues.New, request.account, request.clientOrderId, pair, request.side);
         execution.locked = request.locked;
         firstTrade = 0;
         lastReport = send(event);
         // If this event is another order's end, only the row can tell a later piece that the order has been announced.
         if (own || !request.isTracked() || event.clientOrderId != request.clientOrderId) {
-            orders.putPlaced(request, state);
+            orders.putPlaced(request, execution.order, row);
+        }
+    }
+
+    /** This connection has hashed the labels of its own requests already. Another API's label need not give its request's id. */
+    private static void noteId(ClOrdId label, Report event, Request request) {
+        if (event.own) {
+            label.wasGiven(request.clientOrderId);
         }
     }
 
@@ -191,8 +206,8 @@ final class Executions {
                     && event.order != null
                     && event.order.filled() > lotsOf(event);
         }
-        OrderState known = orders.state(row);
-        return request.action == Action.NEW || (known.price() == request.price && known.total() == request.quantity);
+        OrderState held = orders.state(row);
+        return request.action == Action.NEW || (held.price() == request.price && held.total() == request.quantity);
     }
 
     /** Null for a plain order that has not traded, which is none of a trading session's. */
@@ -207,12 +222,12 @@ final class Executions {
         // An event without a state is of a plain order that has not traded, whose terms only its requests give. In a
         // gap it may
         // have been replaced, or have taken another's id.
-        OrderState before =
+        OrderState held =
                 row == NONE || (inGap && !orders.hasCurrentTerms(row)) ? OrderState.NONE : orders.state(row);
         if (cause != null && cause.action == Action.REPLACE && event.outcome != Outcome.CANCELLED) {
-            return counted(before, cause.price, cause.quantity, event);
+            return counted(held, cause.price, cause.quantity, event);
         }
-        return counted(before, before.price(), before.total(), event);
+        return counted(held, held.price(), held.total(), event);
     }
 
     /** Only the fills of releases before 0.6.0 lack their totals, and have to be added up. */
@@ -231,42 +246,40 @@ final class Executions {
     }
 
     /** {@code cause} is the request if the event is about that request's own order. */
-    private void report(Report event, @Nullable Request cause, Side side, OrderState state, boolean held) {
+    private void report(Report event, @Nullable Request cause, Side side, OrderState state, int row) {
         long account = event.account;
         long id = event.clientOrderId;
         boolean amends = cause != null && cause.action != Action.NEW;
-        // A cancel from elsewhere comes unasked, under the name by which this session knows the order.
-        boolean renames = cause != null && amends && (own || dropCopy || cause.action == Action.REPLACE);
-        String given = cause != null && renames ? cause.label().toString() : "";
-        boolean takesName = !given.isEmpty() && (own || dropCopy || mayTakeLabel(account, id, given));
-        String label = takesName ? given : state.label();
-        String before = !renames ? "" : state.label().isEmpty() ? Long.toString(id) : state.label();
-        OrderState renamed = labelled(state, label);
         boolean cancelled = event.outcome == Outcome.CANCELLED;
-        boolean announces = cause != null && amends && !cancelled && !announced;
+        boolean announces = amends && !cancelled && !announced;
+        boolean rests = event.event == Event.RESTING;
+        boolean hasOwnPlace =
+                rests && !announces && event.publicId != 0 && event.publicId != PublicIds.ofOrder(event.pairSeq);
+        // The usual order comes to rest with no report of its own, and no change to its row.
+        if (!rests || amends || hasOwnPlace) {
+            describe(event, amends ? cause : null, state, row);
+        }
         if (cause != null && announces) {
-            announceReplace(event, cause, side, renamed, before);
+            announceReplace(event, cause, side);
         }
         long position = NO_REPORT;
         if (event.event == Event.FILL) {
-            startFill(event, side, renamed);
+            startFill(event, side);
             position = send(event);
         } else if (event.event == Event.DONE) {
             execution.locked = cause != null && cancelled ? cause.locked : 0;
-            reportEnd(event, side, renamed, cancelled ? before : "");
-            orders.removeOrder(account, id, event.pair);
+            reportEnd(event, side);
+            orders.removeOrder(row);
             if (!dropCopy) {
                 store.ended.note(execution);
             }
         } else if (event.event == Event.TRIGGERED) {
-            execution.start(ExecTypeValues.Restated, account, id, event.pair, side, renamed).reason =
-                    Words.of(event.event);
+            start(ExecTypeValues.Restated, event, side).reason = Words.of(event.event);
             position = send(event);
-        } else if (lastReport != NO_REPORT && event.event == Event.RESTING) {
-            if (!announces && event.publicId != 0 && event.publicId != PublicIds.ofOrder(event.pairSeq)) {
+        } else if (lastReport != NO_REPORT && rests) {
+            if (hasOwnPlace) {
                 // The report that has been stored has no room for an id of its own.
-                execution.start(ExecTypeValues.Restated, account, id, event.pair, side, renamed).reason =
-                        Words.of(event.event);
+                start(ExecTypeValues.Restated, event, side).reason = Words.of(event.event);
                 execution.keptPublicId = event.publicId;
                 lastReport = send(event);
             }
@@ -274,57 +287,84 @@ final class Executions {
         }
         boolean changed =
                 event.event == Event.FILL || event.event == Event.TRIGGERED || (amends && event.event != Event.DONE);
-        if (changed
-                && (held || (dropCopy && (state.filled() > 0 || state.label().isEmpty())))) {
-            OrderState kept = state.label().isEmpty() && !dropCopy ? state : renamed;
-            orders.putOrder(account, id, event.pair, side, kept, firstTrade);
+        if (changed && (row != NONE || (dropCopy && (state.filled() > 0 || known.isEmpty())))) {
+            if (known.isEmpty() && !dropCopy) {
+                order.label.clear();
+            }
+            orders.putOrder(account, id, event.pair, side, order, firstTrade);
         }
         if (cause != null && position != NO_REPORT) {
             lastReport = position;
         }
     }
 
+    /** Sets {@link #order} and its names. {@code amendment} is the cancel or replace that acts on it, if any. */
+    private void describe(Report event, @Nullable Request amendment, OrderState state, int row) {
+        findKnownName(state, row);
+        ClOrdId label = order.setAllButLabel(state).label;
+        // A cancel from elsewhere comes unasked, under the name by which this session knows the order.
+        if (amendment == null || !(own || dropCopy || amendment.action == Action.REPLACE)) {
+            label.set(known);
+            before.clear();
+            return;
+        }
+        noteId(label.set(amendment.label()), event, amendment);
+        if (label.isEmpty() || !(own || dropCopy || mayTakeLabel(event.account, event.clientOrderId, label))) {
+            label.set(known);
+        }
+        var _ = known.isEmpty() ? before.setNumber(event.clientOrderId) : before.set(known);
+    }
+
     /**
      * Another's replace cannot be refused, but an order can do without its label. The replace's first event settles that. A table that
      * is not exact goes by the shards' labels in any case.
      */
-    private boolean mayTakeLabel(long account, long id, String label) {
+    private boolean mayTakeLabel(long account, long id, ClOrdId label) {
         return orders.mayBeCalled(account, id, label)
                 && (store.tableState() != TableState.EXACT || (!announced && orders.hasRoomToRename(account, id)));
     }
 
-    private void announceReplace(Report event, Request replace, Side side, OrderState after, String before) {
+    private void announceReplace(Report event, Request replace, Side side) {
         announced = true;
         long lots = lotsOf(event);
-        long value = after.filledValue() == Long.MAX_VALUE ? 0 : Math.max(0, after.filledValue() - lots * event.price);
-        OrderState state = new OrderState(
-                after.label(), after.price(), after.total(), after.filled() - lots, value, after.conditions());
-        execution.start(ExecTypeValues.Replaced, event.account, event.clientOrderId, pair, side, state);
-        execution.origClOrdId = before;
+        OrderImage replaced = execution.order.set(order);
+        replaced.filled -= lots;
+        replaced.filledValue =
+                order.filledValue == Long.MAX_VALUE ? 0 : Math.max(0, order.filledValue - lots * event.price);
+        execution.start(ExecTypeValues.Replaced, event.account, event.clientOrderId, pair, side);
+        execution.origClOrdId.set(before);
         execution.locked = replace.locked;
         execution.keptPublicId = event.publicId == PublicIds.ofOrder(event.pairSeq) ? 0 : event.publicId;
         lastReport = send(event);
     }
 
-    private Execution startFill(Report fill, Side side, OrderState state) {
-        execution.start(ExecTypeValues.Trade, fill.account, fill.clientOrderId, fill.pair, side, state);
-        execution.setTrade(fill);
+    private Execution start(char type, Report event, Side side) {
+        execution.order.set(order);
+        return execution.start(type, event.account, event.clientOrderId, event.pair, side);
+    }
+
+    private Execution startFill(Report fill, Side side) {
+        start(ExecTypeValues.Trade, fill, side).setTrade(fill);
         return execution;
     }
 
     /** The last fill has already said that an order is filled, unless it buys by amount. That is restated with the quantity that it got. */
-    private void reportEnd(Report done, Side side, OrderState state, String before) {
+    private void reportEnd(Report done, Side side) {
         Outcome outcome = requireNonNull(done.outcome);
         // The two fields share their codes for cancelled and expired.
         char status = Execution.finalStatus(outcome);
-        execution.start(status, done.account, done.clientOrderId, done.pair, side, state).status = status;
+        start(status, done, side).status = status;
         if (outcome != Outcome.FILLED) {
-            execution.origClOrdId = before;
+            if (outcome == Outcome.CANCELLED) {
+                execution.origClOrdId.set(before);
+            }
             execution.reason = done.removal != null ? Words.of(done.removal) : OUTCOMES.get(outcome.ordinal());
             send(done);
-        } else if (state.total() == 0 && state.filled() > 0) {
+        } else if (order.total == 0 && order.filled > 0) {
             execution.type = ExecTypeValues.Restated;
-            execution.order = new OrderState(state.label(), 0, state.filled(), state.filled(), state.filledValue());
+            execution.order.price = 0;
+            execution.order.total = order.filled;
+            execution.order.conditions = Conditions.NONE;
             execution.reason = Words.of(outcome);
             send(done);
         }
@@ -344,7 +384,7 @@ final class Executions {
 
     private long send(Report event) {
         execution.setCause(event);
-        execution.firstTrade = execution.order.filled() == 0 ? 0 : firstTrade;
+        execution.firstTrade = execution.order.filled == 0 ? 0 : firstTrade;
         reversals.onReport(execution);
         if (event.missed == null && store.cursor.predatesReports(event.shard, event.position)) {
             return NO_REPORT;

@@ -397,7 +397,7 @@ final class MessageStore {
             Decoder in = new Decoder().wrap(message.rest());
             long madeMillis = in.varint();
             Execution report = new Execution();
-            report.read(in, madeMillis, null);
+            report.read(in, madeMillis, null, 0);
             write(report, seq, madeMillis);
             return;
         }
@@ -409,7 +409,7 @@ final class MessageStore {
     private void write(Execution report, long seq, long madeMillis) {
         // Public ids came with the same rules as the short records.
         if (context.hasPublicIds() && (baseline == null || seq - baseline.seq() >= Baseline.MESSAGES)) {
-            Baseline next = new Baseline(seq, madeMillis, report.order.label());
+            Baseline next = new Baseline(seq, madeMillis, new ClOrdId().set(report.order.label));
             next.write(sessionStore.begin(SessionStoreRecord.BASELINE));
             sessionStore.finish();
             sessionStore.shortenLengths();
@@ -425,6 +425,7 @@ final class MessageStore {
         report.write(out, madeMillis, baseline);
         finishMessage(SessionStoreRecord.EXECUTION, seq, position);
         orders.onReported(report);
+        sessionStore.recentIds.add(seq, position, report.orderId, sessionStore.durable());
     }
 
     private void useBaseline(@Nullable Baseline next) {

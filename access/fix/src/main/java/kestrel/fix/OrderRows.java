@@ -110,7 +110,11 @@ abstract sealed class OrderRows permits OrderTable {
 
     final SessionStore sessionStore;
     final RecordTable rows;
-    private final byte[] labelBytes = new byte[RequestOptions.MAX_LABEL_CHARS];
+
+    /** The label that was last read from a row. */
+    private final ClOrdId held = new ClOrdId();
+
+    private final ClOrdId loaded = new ClOrdId();
 
     /** A bit for each sent order's row. A {@link BitSet} would search all its words whenever it became empty. */
     private long[] sentRows = {};
@@ -141,7 +145,11 @@ abstract sealed class OrderRows permits OrderTable {
 
     /** Takes each report as it is stored or loaded. */
     void onReported(Execution report) {
-        reported.start(report.type, report.account, report.orderId, report.pair, report.side, report.order);
+        reported.account = report.account;
+        reported.orderId = report.orderId;
+        reported.pair = report.pair;
+        reported.side = report.side;
+        reported.order.set(report.order);
     }
 
     int orders() {
@@ -175,6 +183,17 @@ abstract sealed class OrderRows permits OrderTable {
         return label.isEmpty() ? Long.toString(rows.get(row, ORDER)) : label;
     }
 
+    /** The same with its id, which is worked out here if need be, so that {@link #labelOf} has it too. */
+    void copyName(int row, ClOrdId name) {
+        ClOrdId label = labelOf(row);
+        if (label.isEmpty()) {
+            name.setNumber(rows.get(row, ORDER));
+        } else {
+            label.id();
+            name.set(label);
+        }
+    }
+
     /** Negative for a row from before release 0.3.0. */
     int pair(int row) {
         return (int) (rows.get(row, MARKET) >> 1) - 1;
@@ -194,12 +213,12 @@ abstract sealed class OrderRows permits OrderTable {
         return (rows.get(row, SEEN) & 1) != 0;
     }
 
-    void setTerms(int row, int pair, Side side, OrderState state, long firstName, long seen) {
+    void setTerms(int row, int pair, Side side, OrderImage state, long firstName, long seen) {
         long fields = rows.edit(row);
         setField(fields, MARKET, marketOf(pair, side));
-        setField(fields, PRICE, state.price());
-        setField(fields, TOTAL, state.total());
-        setField(fields, FILLED, state.filled());
+        setField(fields, PRICE, state.price);
+        setField(fields, TOTAL, state.total);
+        setField(fields, FILLED, state.filled);
         setField(fields, VALUE, state.valueOrStopPrice());
         setField(fields, LISTED_AT, 0);
         setField(fields, FIRST_NAME, firstName);
@@ -240,7 +259,7 @@ abstract sealed class OrderRows permits OrderTable {
         return isSent(row) && rows.get(row, ORDER) == id ? row : NONE;
     }
 
-    int insertSent(long account, long id, String label) {
+    int insertSent(long account, long id, ClOrdId label) {
         int row = insert(account, rows.find(account, id) == NONE ? id : twinKey(id, SENT_TWIN), id);
         if (row / Long.SIZE >= sentRows.length) {
             sentRows = Arrays.copyOf(sentRows, 2 * (row / Long.SIZE + 1));
@@ -308,7 +327,7 @@ abstract sealed class OrderRows permits OrderTable {
             case ROW -> loadRow(in.varint(), in.varint(), in, format);
             case ROW_GONE -> loadGone(in.varint(), in.varint());
             case REPORTED_ROW -> {
-                int row = put(reported.account, reported.orderId, reported.orderId, reported.order.label());
+                int row = put(reported.account, reported.orderId, reported.orderId, reported.order.label);
                 setTerms(row, reported.pair, reported.side, reported.order, in.varint(), in.varint());
             }
             case REPORTED_ROW_GONE -> loadGone(reported.account, reported.orderId);
@@ -316,11 +335,11 @@ abstract sealed class OrderRows permits OrderTable {
             case REPORTED_ALIAS_RETIRED ->
                 names.loadRetiredAlias(reported.account, in.varint(), reported.orderId, in.varint());
             case ORDER_SENT ->
-                loadSent(in.varint(), in.varint(), in.hasRemaining() ? RequestOptions.readLabel(in) : "");
+                loadSent(in.varint(), in.varint(), loadLabel(in));
             case SHORT_ORDER_SENT -> {
                 long account = in.varint();
-                String label = Baseline.readText(requireNonNull(baseline).label(), in);
-                loadSent(account, TextIds.of(label), label);
+                loaded.readLike(requireNonNull(baseline).label(), in);
+                loadSent(account, loaded.id(), loaded);
             }
             case SENT_ORDER_GONE -> drop(findSent(in.varint(), in.varint()));
             case NAME -> names.loadTransient(in);
@@ -339,13 +358,17 @@ abstract sealed class OrderRows permits OrderTable {
         for (int field = 1; field < (format < 4 ? LISTED_AT : terms.length); field++) {
             terms[field] = in.varint();
         }
-        int row = put(account, key, order, in.hasRemaining() ? RequestOptions.readLabel(in) : "");
+        int row = put(account, key, order, loadLabel(in));
         for (int field = 1; field < terms.length; field++) {
             rows.set(row, field, terms[field]);
         }
     }
 
-    private void loadSent(long account, long id, String label) {
+    private ClOrdId loadLabel(Decoder in) {
+        return loaded.set(in.hasRemaining() ? RequestOptions.readLabel(in) : "");
+    }
+
+    private void loadSent(long account, long id, ClOrdId label) {
         drop(findSent(account, id));
         insertSent(account, id, label);
     }
@@ -357,8 +380,13 @@ abstract sealed class OrderRows permits OrderTable {
     }
 
     /** Returns the row of an open order or a guard, whose terms the caller must set. It is the sent order's row, if there was one. */
-    int put(long account, long key, long order, String label) {
-        int row = rows.find(account, key);
+    int put(long account, long key, long order, ClOrdId label) {
+        return put(rows.find(account, key), account, key, order, label);
+    }
+
+    /** The same for a caller that has found the key's row, or {@code NONE}. */
+    int put(int found, long account, long key, long order, ClOrdId label) {
+        int row = found;
         if (twins > 0 && key != GUARD) {
             int sentTwin = findSent(account, order);
             drop(sentTwin == row ? NONE : sentTwin);
@@ -411,37 +439,46 @@ abstract sealed class OrderRows permits OrderTable {
     }
 
     /** Returns the length of what it has written, which is made negative if the row had other characters. */
-    private long putLabel(int row, long key, String label) {
-        int length = TextIds.numberOf(label) == key ? 0 : label.length();
-        if (length == 0) {
+    private long putLabel(int row, long key, ClOrdId label) {
+        int length = label.length();
+        if (length == 0 || label.number() == key) {
             return 0;
         }
-        // The rest of the last word must not keep an earlier label's characters.
-        Bytes.putLong(labelBytes, (length - 1) & -Long.BYTES, 0);
-        Bytes.putAscii(labelBytes, 0, label);
         long fields = rows.edit(row);
         long changes = 0;
         for (int at = 0; at < length; at += Long.BYTES) {
-            long eight = Bytes.getLong(labelBytes, at);
+            long eight = label.wordAt(at);
             changes |= eight ^ field(fields, LABEL + at / Long.BYTES);
             setField(fields, LABEL + at / Long.BYTES, eight);
         }
         return changes == 0 ? length : length | Long.MIN_VALUE;
     }
 
-    /** Puts the row's label in {@link #labelBytes}, and returns its length. */
-    private int readLabel(int row) {
+    /** Whether the row holds this label. One whose order's number is its name holds the empty one. */
+    boolean hasLabel(int row, ClOrdId label) {
         long fields = rows.read(row);
-        int length = (int) (field(fields, KIND) & LENGTH_MASK);
-        for (int at = 0; at < length; at += Long.BYTES) {
-            Bytes.putLong(labelBytes, at, field(fields, LABEL + at / Long.BYTES));
+        boolean same = (field(fields, KIND) & LENGTH_MASK) == label.length();
+        for (int at = 0; same && at < label.length(); at += Long.BYTES) {
+            same = field(fields, LABEL + at / Long.BYTES) == label.wordAt(at);
         }
-        return length;
+        return same;
+    }
+
+    /** Valid until the next call. One that is asked for again keeps its id. */
+    ClOrdId labelOf(int row) {
+        long fields = rows.read(row);
+        long kind = field(fields, KIND);
+        if (!hasLabel(row, held)) {
+            byte[] text = held.resize((int) (kind & LENGTH_MASK));
+            for (int at = 0; at < held.length(); at += Long.BYTES) {
+                Bytes.putLong(text, at, field(fields, LABEL + at / Long.BYTES));
+            }
+        }
+        return (kind & HAS_FIRST_LABEL) == 0 ? held : held.wasGiven(field(fields, ORDER));
     }
 
     String label(int row) {
-        int length = readLabel(row);
-        return length == 0 ? "" : Bytes.getAscii(labelBytes, 0, length);
+        return labelOf(row).toString();
     }
 
     boolean isOrder(int row) {
@@ -481,9 +518,8 @@ abstract sealed class OrderRows permits OrderTable {
     }
 
     private void finishWithLabel(int row, Encoder record) {
-        int length = readLabel(row);
-        if (length > 0) {
-            record.varint(length).raw(labelBytes, 0, length);
+        if (!labelOf(row).isEmpty()) {
+            held.write(record);
         }
         sessionStore.finish();
     }
@@ -498,11 +534,11 @@ abstract sealed class OrderRows permits OrderTable {
     }
 
     /** For a row that has just been given this state. */
-    void logOrder(int row, OrderState state) {
+    void logOrder(int row, OrderImage state) {
         if (isReported(rows.keyA(row), rows.keyB(row))
                 && rows.get(row, LISTED_AT) == 0
                 && rows.get(row, MARKET) == marketOf(reported.pair, reported.side)
-                && state.equals(reported.order)) {
+                && state.isSameAs(reported.order)) {
             Encoder out = sessionStore.begin(SessionStoreRecord.REPORTED_ROW);
             out.varint(rows.get(row, FIRST_NAME)).varint(rows.get(row, SEEN));
             sessionStore.finish();
@@ -512,11 +548,11 @@ abstract sealed class OrderRows permits OrderTable {
     }
 
     /** For a sent order. {@code label} is the text that has just given it its id, if that is at hand. */
-    void logSending(int row, @Nullable String label) {
+    void logSending(int row, @Nullable ClOrdId label) {
         // Only an earlier release's order has an id that its label does not give.
         if (baseline != null && label != null && rows.get(row, ORDER) < TextIds.WIDE) {
             Encoder out = sessionStore.begin(SessionStoreRecord.SHORT_ORDER_SENT);
-            Baseline.writeText(label, baseline.label(), out.varint(rows.keyA(row)));
+            label.writeLike(baseline.label(), out.varint(rows.keyA(row)));
             sessionStore.finish();
         } else {
             logSent(row);

@@ -49,9 +49,10 @@ final class OrderTable extends OrderRows {
 
     private long acceptances;
 
-    // A request asks for the id of one text several times.
-    private String hashedText = "";
-    private long hash;
+    /** A request asks for the id of one text several times. */
+    private final ClOrdId asked = new ClOrdId();
+
+    private final OrderImage image = new OrderImage();
 
     OrderTable(SessionStore sessionStore, LongSupplier nextSeq, boolean hasAliases, long salt) {
         super(sessionStore, nextSeq, salt);
@@ -87,15 +88,21 @@ final class OrderTable extends OrderRows {
     }
 
     /** The id of a ClOrdID. An order that an earlier release placed or renamed keeps the wider one that it was given. */
-    long idOf(long account, String clOrdId) {
-        long number = TextIds.numberOf(clOrdId);
-        if (number > 0) {
-            return number;
+    long idOf(long account, ClOrdId name) {
+        if (!hasWideIds() || name.number() > 0) {
+            return name.id();
         }
-        long wide = hashOf(clOrdId);
-        boolean isKept =
-                (hasWideIds || names.hasWideIds()) && (isTaken(account, wide) || names.transientOf(account, wide) != 0);
-        return isKept ? wide : TextIds.narrow(wide);
+        long wide = name.hash();
+        return isTaken(account, wide) || names.transientOf(account, wide) != 0 ? wide : name.id();
+    }
+
+    long idOf(long account, String clOrdId) {
+        return idOf(account, nameFor(clOrdId));
+    }
+
+    /** False only if no id was ever {@link TextIds#WIDE}. */
+    boolean hasWideIds() {
+        return hasWideIds || names.hasWideIds();
     }
 
     /** The id of the order that a client means by this one. */
@@ -109,18 +116,27 @@ final class OrderTable extends OrderRows {
     }
 
     /** The same for a ClOrdID. One that only shares its hash with an order's name gets an id that no order has. */
-    long named(long account, String clOrdId) {
-        long id = idOf(account, clOrdId);
-        long order = resolve(account, id);
-        int row = find(account, order);
-        String name = row == NONE ? sentLabel(account, order) : label(row);
-        if (name == null || name.equals(clOrdId) || TextIds.numberOf(clOrdId) > 0) {
+    long named(long account, ClOrdId name) {
+        long id = idOf(account, name);
+        int row = find(account, id);
+        long order = row == NONE ? resolve(account, id) : id;
+        row = order == id ? row : find(account, order);
+        int labelled = row == NONE ? findSent(account, order) : row;
+        if (labelled == NONE || hasLabel(labelled, name) || name.number() > 0) {
             return order;
         }
-        boolean isAnothers = (id == order && row != NONE && rows.get(row, FIRST_NAME) != 0)
-                ? rows.get(row, FIRST_NAME) != checkOf(clOrdId)
-                : !name.isEmpty() && idOf(account, name) == id;
-        return isAnothers ? hashOf(clOrdId) : order;
+        boolean isAnothers;
+        if (id == order && row != NONE && rows.get(row, FIRST_NAME) != 0) {
+            isAnothers = rows.get(row, FIRST_NAME) != checkOf(name);
+        } else {
+            ClOrdId label = labelOf(labelled);
+            isAnothers = label.isEmpty() ? row == NONE && order == id : idOf(account, label) == id;
+        }
+        return isAnothers ? name.hash() : order;
+    }
+
+    long named(long account, String clOrdId) {
+        return named(account, nameFor(clOrdId));
     }
 
     /** Whether an order that is open, or on its way, goes by this id. */
@@ -132,12 +148,8 @@ final class OrderTable extends OrderRows {
         return find(account, id) != NONE || names.aliasOf(account, id) != 0;
     }
 
-    private long hashOf(String text) {
-        if (text.isEmpty() || !text.equals(hashedText)) {
-            hashedText = text;
-            hash = TextIds.hash(text);
-        }
-        return hash;
+    private ClOrdId nameFor(String text) {
+        return asked.is(text) ? asked : asked.set(text);
     }
 
     /** The id of the name that an order goes by. */
@@ -145,11 +157,15 @@ final class OrderTable extends OrderRows {
         long kind = rows.get(row, KIND);
         return (kind & LENGTH_MASK) == 0 || (kind & HAS_FIRST_LABEL) != 0
                 ? rows.get(row, ORDER)
-                : idOf(rows.keyA(row), label(row));
+                : idOf(rows.keyA(row), labelOf(row));
     }
 
     /** Whether the order can go by this label. Another API may give it one that the session has for another order. */
     boolean mayBeCalled(long account, long order, String label) {
+        return mayBeCalled(account, order, nameFor(label));
+    }
+
+    boolean mayBeCalled(long account, long order, ClOrdId label) {
         long id = idOf(account, label);
         return !isInUse(account, id) || resolve(account, id) == order;
     }
@@ -160,7 +176,11 @@ final class OrderTable extends OrderRows {
     }
 
     void putOrder(long account, long id, int pair, Side side, OrderState state, long firstTrade) {
-        putOrder(account, id, pair, side, state, 0, false, firstTrade);
+        putOrder(account, id, pair, side, image.set(state), firstTrade);
+    }
+
+    void putOrder(long account, long id, int pair, Side side, OrderImage state, long firstTrade) {
+        putOrder(find(account, id, pair), account, id, pair, side, state, 0, false, firstTrade);
     }
 
     /**
@@ -173,9 +193,11 @@ final class OrderTable extends OrderRows {
         return goesOn ? firstTrade(row) : lots == 0 ? 0 : event.tradeSeq;
     }
 
-    void putPlaced(Request order, OrderState state) {
-        removeOrder(order.account, order.clientOrderId, order.pair);
+    /** {@code earlier} is the row of an order that had its id on its pair, or {@code NONE}. */
+    void putPlaced(Request order, OrderImage state, int earlier) {
+        removeOrder(earlier);
         putOrder(
+                earlier == NONE ? NONE : find(order.account, order.clientOrderId, order.pair),
                 order.account,
                 order.clientOrderId,
                 order.pair,
@@ -223,41 +245,43 @@ final class OrderTable extends OrderRows {
         if (hasAliases && !state.label().isEmpty() && !mayBeCalled(account, id, state.label())) {
             state = Executions.labelled(state, row == NONE ? "" : label(row));
         }
-        putOrder(account, id, order.pair(), order.side(), state, position, false, order.firstTradeSeq());
+        putOrder(row, account, id, order.pair(), order.side(), image.set(state), position, false, order.firstTradeSeq());
         putAlias(account, state.label(), id);
     }
 
+    /** {@code old} is the order's row, or {@code NONE}. */
     private void putOrder(
+            int old,
             long account,
             long id,
             int pair,
             Side side,
-            OrderState state,
+            OrderImage state,
             long listedAt,
             boolean placedToTake,
             long firstTrade) {
-        int old = find(account, id, pair);
         // A drop copy cannot refuse an order, but can do without its row.
         if (old == NONE && !hasAliases && (orders >= MAX_ORDERS || !hasRoom())) {
             return;
         }
         boolean mayTake = placedToTake || (old != NONE && mayTake(old));
         long firstName = old == NONE ? 0 : rows.get(old, FIRST_NAME);
-        String oldLabel = old == NONE || !hasAliases ? state.label() : label(old);
-        boolean renamed = !oldLabel.equals(state.label());
+        boolean renamed = old != NONE && hasAliases && !hasLabel(old, state.label);
         long oldLabelId = renamed ? labelIdOf(old) : id;
-        if (renamed && firstName == 0 && !oldLabel.isEmpty() && oldLabelId == id) {
-            firstName = checkOf(oldLabel);
+        if (renamed && firstName == 0 && oldLabelId == id && !labelOf(old).isEmpty()) {
+            firstName = checkOf(labelOf(old));
         }
-        long key = old != NONE ? rows.keyB(old) : find(account, id) == NONE ? id : twinKey(id, pair);
-        int row = put(account, key, id, state.label());
+        int row = old == NONE ? rows.find(account, id) : old;
+        row = old == NONE && isOrder(row)
+                ? put(account, twinKey(id, pair), id, state.label)
+                : put(row, account, old == NONE ? id : rows.keyB(old), id, state.label);
         current.set(row);
         setTerms(row, pair, side, state, firstName, firstTrade << 1 | (mayTake ? 1 : 0));
         rows.set(row, LISTED_AT, listedAt);
         logOrder(row, state);
         if (renamed) {
             names.retireAlias(account, oldLabelId, id);
-            putAlias(account, state.label(), id);
+            putAlias(account, state.label, id);
         }
     }
 
@@ -283,6 +307,10 @@ final class OrderTable extends OrderRows {
 
     /** Does nothing if the label's id is in use. */
     void putAlias(long account, String label, long order) {
+        putAlias(account, nameFor(label), order);
+    }
+
+    private void putAlias(long account, ClOrdId label, long order) {
         long id = hasAliases && !label.isEmpty() ? idOf(account, label) : order;
         if (id != order && !isTaken(account, id)) {
             names.putAlias(account, id, order);
@@ -299,10 +327,16 @@ final class OrderTable extends OrderRows {
 
     /** With its alias. */
     void removeOrder(long account, long id, int pair) {
-        int row = find(account, id, pair);
+        removeOrder(find(account, id, pair));
+    }
+
+    /** The same by its row, which may be {@code NONE}. */
+    void removeOrder(int row) {
         if (row == NONE) {
             return;
         }
+        long account = rows.keyA(row);
+        long id = rows.get(row, ORDER);
         long labelId = hasAliases ? labelIdOf(row) : id;
         if (labelId != id) {
             names.retireAlias(account, labelId, id);
@@ -312,6 +346,10 @@ final class OrderTable extends OrderRows {
 
     /** For the message of this MsgSeqNum. The order must not reach the funds log before the session store's present end. */
     void putSent(Request order, String label, long seq) {
+        putSent(order, nameFor(label), seq);
+    }
+
+    void putSent(Request order, ClOrdId label, long seq) {
         int row = findSent(order.account, order.clientOrderId);
         boolean isNew = row == NONE;
         if (isNew) {
@@ -387,7 +425,7 @@ final class OrderTable extends OrderRows {
     void setGuarded(long account, boolean guarded) {
         int row = rows.find(account, GUARD);
         if (guarded) {
-            log(put(account, GUARD, GUARD, ""));
+            log(put(account, GUARD, GUARD, nameFor("")));
         } else if (row != NONE) {
             remove(row);
         }
@@ -421,7 +459,7 @@ final class OrderTable extends OrderRows {
         return new Id(rows.keyA(row), rows.get(row, ORDER));
     }
 
-    private static long checkOf(String name) {
-        return Integer.toUnsignedLong(name.hashCode()) + 1;
+    private static long checkOf(ClOrdId name) {
+        return Integer.toUnsignedLong(name.stringHash()) + 1;
     }
 }

@@ -145,7 +145,7 @@ final class QuoteReports {
             execution.reason = Words.of(event.detail);
         } else if (event.missed != null) {
             execution.reason = Execution.MISSED;
-            execution.order = Executions.named(execution.order, event.clientOrderId, true);
+            execution.order.set(Executions.named(execution.order.toState(), event.clientOrderId, true));
         }
         store.send(execution);
     }

@@ -82,9 +82,9 @@ final class ReversedOrder {
             return;
         }
         // The trade's own request may have had earlier fills.
-        boolean isLater = !(isTrade && report.tradeSeq < reversal.tradeSeq) && report.order.filled() >= state.filled();
+        boolean isLater = !(isTrade && report.tradeSeq < reversal.tradeSeq) && report.order.filled >= state.filled();
         if (isTheFill || (isLater && !hasEnded && report.firstTrade != 0 && report.firstTrade <= reversal.tradeSeq)) {
-            state = report.order;
+            state = report.order.toState();
             isLabelKnown = !report.reason.equals(Execution.MISSED);
             endIfFinal(report.status);
         }

@@ -71,6 +71,8 @@ final class SessionStore {
         }
     }
 
+    final RecentIds recentIds = new RecentIds();
+
     private final ArrayDeque<Piece> pieces = new ArrayDeque<>();
     private final SessionContext context;
     private RemoteSessionStore remote;

@@ -376,7 +376,7 @@ final class StatusRequests {
         start(ticket, order.clientOrderId(), order.pair(), order.side(), nameOf(order), order.state());
         if (order.level()) {
             execution.level = true;
-            execution.order = order.state();
+            execution.order.set(order.state());
         }
     }
 

@@ -1,9 +1,7 @@
 package kestrel.fix;
 
-import kestrel.protocol.Bytes;
 import kestrel.protocol.Decoder;
 import kestrel.protocol.Encoder;
-import kestrel.protocol.MalformedException;
 
 /** Walks a session store's records in order. It must start at a restatement, or where a connection began to write. */
 final class StoreReader {
@@ -13,50 +11,12 @@ final class StoreReader {
      *
      * @param label a recent ClOrdID. Most firms' start alike, with a date or the high digits of a count
      */
-    record Baseline(long seq, long millis, String label) {
+    record Baseline(long seq, long millis, ClOrdId label) {
         /** So many messages can differ from its {@link #seq} by one byte. */
         static final int MESSAGES = 128;
 
-        /** In the first byte of a text, beside the count of its characters that it shares: others follow. */
-        private static final int HAS_REST = 0x80;
-
         void write(Encoder out) {
-            out.varint(seq).varint(millis).ascii(label);
-        }
-
-        /** Both texts are ASCII, and {@code like} is shorter than 128 characters. */
-        static void writeText(String text, String like, Encoder out) {
-            int shared = 0;
-            for (int most = Math.min(text.length(), like.length());
-                    shared < most && text.charAt(shared) == like.charAt(shared); ) {
-                shared++;
-            }
-            int rest = text.length() - shared;
-            if (rest == 0) {
-                out.u8(shared);
-                return;
-            }
-            int at = out.u8(shared | HAS_REST).varint(rest).reserve(rest);
-            byte[] bytes = out.array();
-            for (int i = 0; i < rest; i++) {
-                bytes[at + i] = (byte) text.charAt(shared + i);
-            }
-        }
-
-        static String readText(String like, Decoder in) {
-            int first = in.u8();
-            int shared = first & ~HAS_REST;
-            if (shared > like.length()) {
-                throw new MalformedException("a text shares more than its baseline has");
-            } else if (first == shared) {
-                return like.substring(0, shared);
-            }
-            int rest = in.count();
-            int at = in.skip(rest);
-            byte[] text = new byte[Math.max(like.length(), shared + rest)];
-            Bytes.putAscii(text, 0, like);
-            System.arraycopy(in.array(), at, text, shared, rest);
-            return Bytes.getAscii(text, 0, shared + rest);
+            label.write(out.varint(seq).varint(millis));
         }
     }
 
@@ -71,7 +31,7 @@ final class StoreReader {
     long madeMillis;
 
     /** The last that has been passed. */
-    Baseline baseline = new Baseline(0, 0, "");
+    Baseline baseline = new Baseline(0, 0, new ClOrdId());
 
     private final SessionStore sessionStore;
     private final Execution execution = new Execution();
@@ -115,14 +75,15 @@ final class StoreReader {
             seq = fields.varint();
             madeMillis = fields.varint();
         } else if (kind == SessionStoreRecord.BASELINE) {
-            baseline = new Baseline(fields.varint(), fields.varint(), fields.text());
+            baseline = new Baseline(fields.varint(), fields.varint(), new ClOrdId());
+            baseline.label.read(fields);
         }
         return true;
     }
 
     /** Reads the report that the record holds, which can be done once. The result is reused. */
     Execution execution() {
-        execution.read(fields, madeMillis, isShort ? baseline : null);
+        execution.read(fields, madeMillis, isShort ? baseline : null, sessionStore.recentIds.of(seq, recordStart));
         return execution;
     }
 }

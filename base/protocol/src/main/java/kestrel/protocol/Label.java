@@ -101,7 +101,7 @@ public final class Label {
     }
 
     /** Each process reads every label, so its bytes are checked eight at a time. */
-    static boolean isValid(byte[] text, int start, int count) {
+    public static boolean isValid(byte[] text, int start, int count) {
         long faults = 0;
         if (count < Long.BYTES) {
             for (int i = 0; i < count; i++) {

@@ -47,7 +47,11 @@ public record OrderState(String label, long price, long total, long filled, long
 
     /** An order that has been triggered is a limit or a market order. */
     public OrderType type() {
-        return conditions.isOco() ? OrderType.OCO : OrderType.of(price == 0, waits());
+        return typeOf(price, conditions);
+    }
+
+    public static OrderType typeOf(long price, Conditions conditions) {
+        return conditions.isOco() ? OrderType.OCO : OrderType.of(price == 0, conditions.waits());
     }
 
     /** In lots. A buy by amount has none, since it is not known how many it will get. */
@@ -112,7 +116,7 @@ public record OrderState(String label, long price, long total, long filled, long
         return valueOrStopPrice(filledValue, conditions);
     }
 
-    static long valueOrStopPrice(long filledValue, Conditions conditions) {
+    public static long valueOrStopPrice(long filledValue, Conditions conditions) {
         return conditions.waits() ? conditions.trigger() : filledValue;
     }
 }

@@ -1,6 +1,7 @@
 package kestrel.protocol;
 
 import java.nio.charset.StandardCharsets;
+import java.security.DigestException;
 import java.security.MessageDigest;
 
 /** The numbers that stand for an order's text id. */
@@ -13,7 +14,24 @@ public final class TextIds {
     /** So many fit in 64 bits, and so too large a number comes out negative. */
     private static final int MAX_DIGITS = 19;
 
-    private static final ThreadLocal<MessageDigest> SHA_256 = ThreadLocal.withInitial(Key::newDigest);
+    private static final ThreadLocal<Hasher> HASHERS = ThreadLocal.withInitial(Hasher::new);
+
+    /** For one thread. */
+    public static final class Hasher {
+        private final MessageDigest digest = Key.newDigest();
+        private final byte[] result = new byte[digest.getDigestLength()];
+
+        /** See {@link TextIds#hash(String)}. */
+        public long hash(byte[] text, int from, int length) {
+            digest.update(text, from, length);
+            try {
+                digest.digest(result, 0, result.length);
+            } catch (DigestException e) {
+                throw new IllegalStateException("a digest fits its own length", e);
+            }
+            return Bytes.getLong(result, 0) >>> 1 | WIDE;
+        }
+    }
 
     private TextIds() {}
 
@@ -45,6 +63,22 @@ public final class TextIds {
         return number;
     }
 
+    /** The same for a text of one character a byte. */
+    public static long numberOf(byte[] text, int from, int length) {
+        if (length == 0 || length > MAX_DIGITS || text[from] == '0') {
+            return -1;
+        }
+        long number = 0;
+        for (int i = from; i < from + length; i++) {
+            int digit = text[i] - '0';
+            if (digit < 0 || digit > 9) {
+                return -1;
+            }
+            number = number * 10 + digit;
+        }
+        return number;
+    }
+
     /** The text that an id shows, or an empty string if it may be a hash. */
     public static String textOf(long id) {
         return id < HASHED || (id >= 2 * HASHED && id < WIDE) ? Long.toString(id) : "";
@@ -58,9 +92,7 @@ public final class TextIds {
 
     /** The same for a text of one character a byte. */
     public static long hash(byte[] text, int from, int length) {
-        MessageDigest digest = SHA_256.get();
-        digest.update(text, from, length);
-        return Bytes.getLong(digest.digest(), 0) >>> 1 | WIDE;
+        return HASHERS.get().hash(text, from, length);
     }
 
     public static long narrow(long hash) {
@@ -69,7 +101,12 @@ public final class TextIds {
 
     /** Tells apart two texts that share their hash. Never zero. */
     public static int checkOf(String text) {
-        return text.hashCode() << 1 | 1;
+        return checkOf(text.hashCode());
+    }
+
+    /** The same from the text's {@link String#hashCode}. */
+    public static int checkOf(int stringHash) {
+        return stringHash << 1 | 1;
     }
 
     /** Whether the id is this text's, and the check is of another text. */

@@ -101,6 +101,11 @@ public final class Wire {
         return this;
     }
 
+    public Wire put(int tag, byte[] value, int length) {
+        field(tag).bytes(value, length);
+        return this;
+    }
+
     public Wire putTime(int tag, long epochMillis) {
         return put(tag, otherTime.text(epochMillis));
     }

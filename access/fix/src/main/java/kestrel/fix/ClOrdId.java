@@ -110,13 +110,6 @@ final class ClOrdId {
         return id;
     }
 
-    /** As {@link #id}, with a hasher that is at hand. */
-    long id(TextIds.Hasher hasher) {
-        long number = number();
-        id = number > 0 ? number : TextIds.narrow(hasher.hash(bytes, 0, length));
-        return id;
-    }
-
     /** Takes the id that a request or an order was given for this text. The wide ones of early releases are not what the text gives now. */
     ClOrdId wasGiven(long givenId) {
         if (givenId < TextIds.WIDE && length != 0) {

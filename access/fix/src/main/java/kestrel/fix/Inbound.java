@@ -3,6 +3,7 @@ package kestrel.fix;
 import com.paritytrading.philadelphia.fix44.FIX44MsgTypes;
 import com.paritytrading.philadelphia.fix44.FIX44Tags;
 import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
@@ -10,6 +11,8 @@ import kestrel.fix.wire.Fields;
 import kestrel.fix.wire.InvalidField;
 import kestrel.fix.wire.InvalidField.Fault;
 import kestrel.fix.wire.Shapes;
+import kestrel.fix.wire.UsualMessage;
+import kestrel.fix.wire.UsualRun;
 import kestrel.fix.wire.Validator;
 import org.jspecify.annotations.Nullable;
 
@@ -41,6 +44,9 @@ final class Inbound {
     private final Shapes shapes;
     private final Listener listener;
     private final NavigableMap<Long, byte[]> early = new TreeMap<>();
+    private final byte[] firm;
+    private final byte[] venue;
+    private long runMicros;
     private int earlyBytes;
     private long expected;
     private long highestSeen;
@@ -72,6 +78,8 @@ final class Inbound {
         this.store = store;
         this.outbound = outbound;
         this.listener = listener;
+        firm = logon.firm().getBytes(StandardCharsets.ISO_8859_1);
+        venue = logon.venue().getBytes(StandardCharsets.ISO_8859_1);
         expected = store.incoming.decidedSeq() + 1;
         if (logon.seq() == expected) {
             expected++;
@@ -180,6 +188,25 @@ final class Inbound {
         } catch (InvalidField e) {
             reject(message, seq, inTurn, e);
         }
+    }
+
+    /** Reads the clock once for a run of usual messages, and fetches what they need. */
+    void prepare(UsualRun run, UsualRequests requests) {
+        runMicros = context.nowMicros();
+        requests.fetchFor(run);
+    }
+
+    /** Returns false, having done nothing, if the message must come through {@link #onMessage}. */
+    boolean onUsual(UsualMessage message, UsualRun run, UsualRequests requests) {
+        boolean isTaken = message.seq == expected
+                && message.seq <= Logon.MAX_SEQ
+                && message.is(UsualMessage.SENDER, firm)
+                && message.is(UsualMessage.TARGET, venue)
+                && Math.abs(runMicros - message.sentMicros) <= Logon.MAX_SKEW_MICROS
+                && !store.incoming.isAnswered(message.seq)
+                && requests.take(message, run);
+        expected += isTaken ? 1 : 0;
+        return isTaken;
     }
 
     /** Counts a message as answered, and returns whether it had not been. */

@@ -60,6 +60,7 @@ final class OrderEntry {
     final CancelOnDisconnect cancelOnDisconnect;
     final WriteAhead writeAhead;
     final Undecided undecided = new Undecided();
+    final UsualRequests usual;
     private final VenueSession venue;
     private final SessionContext context;
     private final Logon logon;
@@ -97,6 +98,7 @@ final class OrderEntry {
                 this::send,
                 (seq, ticket, held) -> onUnsent(seq, ticket, held, Reason.SHARD_RECOVERING));
         cancelOnDisconnect = new CancelOnDisconnect(venue, logon, store);
+        usual = new UsualRequests(this, context, logon, store);
     }
 
     boolean hasRoom() {
@@ -368,9 +370,17 @@ final class OrderEntry {
                 store.incoming.predatesSession(ticket.seq) ? 1 : Math.max(1, firstMicros + RESEND_WINDOW_MICROS);
     }
 
+    /** Whether a new order would be neither refused for want of room, nor held for a mass cancel or a timer. */
+    boolean mayPlaceAtOnce(long account) {
+        return hasRoomForOrder() && !massCancels.threaten(account) && !cancelOnDisconnect.isMissing(account);
+    }
+
+    private boolean hasRoomForOrder() {
+        return store.orders.orders() < OrderTable.MAX_ORDERS - MAX_UNFINISHED * 2 && store.orders.hasRoom();
+    }
+
     private void place(Ticket ticket) {
-        if (!ticket.possDup
-                && (store.orders.orders() >= OrderTable.MAX_ORDERS - MAX_UNFINISHED * 2 || !store.orders.hasRoom())) {
+        if (!ticket.possDup && !hasRoomForOrder()) {
             throw new Denied(Reason.TOO_MANY_ORDERS);
         }
         if (!ticket.possDup
@@ -432,8 +442,7 @@ final class OrderEntry {
     }
 
     private void replace(Fields message, Ticket ticket) {
-        int row = store.orders.find(ticket.account, ticket.target);
-        row = row == NONE ? store.orders.findOnItsWay(ticket.account, ticket.target) : row;
+        int row = store.orders.findOpenOrOnItsWay(ticket.account, ticket.target);
         if (row != NONE && Terms.asksForPostOnly(message) && store.orders.mayTake(row)) {
             throw new InvalidField(FIX44Tags.ExecInst, InvalidField.Fault.VALUE);
         }

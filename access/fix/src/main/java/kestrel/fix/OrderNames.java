@@ -123,6 +123,11 @@ final class OrderNames {
         return row != NONE && rows.get(row, TRANSIENT_OF) != NO_ORDER && rows.get(row, RETIRED_SEQ) == PENDING;
     }
 
+    /** Only to fetch from. */
+    RecordTable table() {
+        return rows;
+    }
+
     int pending() {
         return pending.size;
     }

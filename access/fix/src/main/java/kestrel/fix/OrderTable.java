@@ -48,6 +48,7 @@ final class OrderTable extends OrderRows {
     private final BitSet current = new BitSet();
 
     private long acceptances;
+    private @Nullable RowFetcher fetcher;
 
     /** A request asks for the id of one text several times. */
     private final ClOrdId asked = new ClOrdId();
@@ -400,6 +401,22 @@ final class OrderTable extends OrderRows {
     int findOnItsWay(long account, long id) {
         int row = findSent(account, id);
         return row != NONE && (rows.get(row, UNDECIDED) > 0 || rows.get(row, ACCEPTED_AT) > 0) ? row : NONE;
+    }
+
+    int findOpenOrOnItsWay(long account, long id) {
+        int row = find(account, id);
+        return row == NONE ? findOnItsWay(account, id) : row;
+    }
+
+    /** Null if fetching ahead for so many requests would not pay. */
+    @Nullable
+    RowFetcher fetcher(int requests) {
+        if (requests < RowFetcher.LEAST_REQUESTS || rows.size() < RowFetcher.LEAST_ROWS) {
+            return null;
+        } else if (fetcher == null) {
+            fetcher = new RowFetcher(rows, names.table());
+        }
+        return fetcher;
     }
 
     /** Whether funds has accepted this sent order from this connection. */

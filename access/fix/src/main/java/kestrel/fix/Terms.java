@@ -169,7 +169,7 @@ final class Terms {
         return message.has(FIX44Tags.PegOffsetType) && message.choice(FIX44Tags.PegOffsetType, "01") == '1';
     }
 
-    private static TimeInForce timeInForce(char time, boolean postOnly) {
+    static TimeInForce timeInForce(char time, boolean postOnly) {
         if (postOnly && (time == '3' || time == '4')) {
             throw new InvalidField(FIX44Tags.ExecInst, Fault.VALUE);
         }

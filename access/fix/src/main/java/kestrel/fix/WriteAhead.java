@@ -22,6 +22,8 @@ final class WriteAhead {
     /** How long a cancel waits for a session store in another partition, which may be away while the account's is not. */
     private static final long CANCEL_PATIENCE_NANOS = 2_000_000_000L;
 
+    private static final long UNREAD = Long.MIN_VALUE;
+
     interface Taker {
         /** The ticket is null if the request {@linkplain Ticket#isImpliedBy implies} it. */
         void accept(long seq, @Nullable Ticket ticket, Request request);
@@ -50,6 +52,9 @@ final class WriteAhead {
     private final ArrayDeque<Held> spares = new ArrayDeque<>();
     private long passNanos = Long.MIN_VALUE;
 
+    /** When the first request was held since the last {@link #release}, which every turn calls. */
+    private long turnNanos = UNREAD;
+
     WriteAhead(
             SessionContext context, SessionStore sessionStore, LongSupplier sendersEnd, Taker sender, Taker refuser) {
         this.refuser = refuser;
@@ -57,6 +62,14 @@ final class WriteAhead {
         this.sendersEnd = sendersEnd;
         this.sessionStore = sessionStore;
         this.sender = sender;
+    }
+
+    /** A request to fill in and {@link #send}, which then need not copy it. */
+    Request draft() {
+        if (spares.isEmpty()) {
+            spares.push(new Held());
+        }
+        return spares.element().request;
     }
 
     /** Copies the request if it must wait. One that the session store has a record of waits to follow all that is on it now. */
@@ -69,8 +82,13 @@ final class WriteAhead {
         Held next = hold(isRecorded ? sessionStore.end() : 0);
         next.seq = seq;
         next.ticket = ticket;
-        next.request.copyFrom(request);
-        next.sinceNanos = request.cancels() ? context.nanos() : 0;
+        if (!next.request.equals(request)) {
+            next.request.copyFrom(request);
+        }
+        if (turnNanos == UNREAD) {
+            turnNanos = context.nanos();
+        }
+        next.sinceNanos = turnNanos;
     }
 
     /** Runs the action as soon as nothing is held before it. */
@@ -83,6 +101,7 @@ final class WriteAhead {
     }
 
     void release() {
+        turnNanos = UNREAD;
         while (!held.isEmpty() && isDue(held.element())) {
             Held next = held.remove();
             if (next.action == null) {

@@ -21,8 +21,13 @@ public final class TextIds {
         private final MessageDigest digest = Key.newDigest();
         private final byte[] result = new byte[digest.getDigestLength()];
 
-        /** See {@link TextIds#hash(String)}. */
-        public long hash(byte[] text, int from, int length) {
+        /** As {@link TextIds#of}, for a text of one character a byte. */
+        public long idOf(byte[] text, int from, int length) {
+            long number = numberOf(text, from, length);
+            return number > 0 ? number : narrow(hash(text, from, length));
+        }
+
+        private long hash(byte[] text, int from, int length) {
             digest.update(text, from, length);
             try {
                 digest.digest(result, 0, result.length);

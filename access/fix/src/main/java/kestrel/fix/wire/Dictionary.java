@@ -35,6 +35,11 @@ final class Dictionary {
      * @param shortCodes by character, those of them that have only one
      */
     record Field(Format format, List<String> codes, BitSet shortCodes, boolean countsGroup) {
+        /** Whether any value will do that is not empty. */
+        boolean isFree() {
+            return format == Format.TEXT && codes.isEmpty();
+        }
+
         boolean allows(Value value) {
             if (codes.isEmpty() || (value.length() == 1 && shortCodes.get(value.charAt(0)))) {
                 return true;

@@ -19,7 +19,7 @@ public final class Fields {
 
     private final int[] tags = new int[Wire.MAX_QUOTE_FIELDS];
     private final Value[] values = new Value[Wire.MAX_QUOTE_FIELDS];
-    private final Timestamps timestamps = new Timestamps();
+    final Timestamps timestamps = new Timestamps();
     private int count;
     private boolean validated;
     private @Nullable InvalidField defect;

@@ -4,6 +4,7 @@ import io.netty.buffer.ByteBuf;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
+import kestrel.protocol.Bytes;
 import kestrel.protocol.Encoder;
 import kestrel.protocol.MalformedException;
 import org.jspecify.annotations.Nullable;
@@ -23,7 +24,13 @@ public final class Framer {
     private static final byte[] ANY_VERSION = ascii("8=FIX");
     private static final byte[] VERSION = ascii("8=FIX.4.4\u0001");
     static final byte[] PREFIX = ascii("8=FIX.4.4\u00019=");
-    private static final byte[] TRAILER = ascii("\u000110=");
+    private static final long PREFIX_HEAD = Bytes.getLong(PREFIX, 0);
+    private static final long PREFIX_TAIL = Bytes.getLong(PREFIX, PREFIX.length - Long.BYTES);
+    private static final int TRAILER = Bytes.getInt(ascii("\u000110="), 0);
+
+    /** Some engines pad BodyLength with zeros, to a width that they fix in advance. */
+    private static final int PLAIN_LENGTH_DIGITS = 7;
+
     private static final int MAX_LENGTH_DIGITS = 9;
     private static final int NONE = -1;
 
@@ -81,6 +88,39 @@ public final class Framer {
             skip();
         }
         return null;
+    }
+
+    /** Goes past the next message, which has been read where it lies. */
+    public void pass(UsualMessage message) {
+        passTo(message.end);
+    }
+
+    byte[] array() {
+        return bytes.array();
+    }
+
+    /** Where the next message starts in the {@link #array}. */
+    int position() {
+        return start;
+    }
+
+    /** The end of a whole message of the usual length that starts here, as {@link #next} would find it. For anything else it is the start. */
+    int endOfPlain(int from) {
+        byte[] array = bytes.array();
+        int at = from + PREFIX.length;
+        if (bytes.size() - at <= PLAIN_LENGTH_DIGITS
+                || Bytes.getLong(array, from) != PREFIX_HEAD
+                || Bytes.getLong(array, at - Long.BYTES) != PREFIX_TAIL) {
+            return from;
+        }
+        int length = 0;
+        for (int limit = at + PLAIN_LENGTH_DIGITS; at < limit && array[at] >= '0' && array[at] <= '9'; at++) {
+            length = length * 10 + array[at] - '0';
+        }
+        int end = at + 1 + length + CHECKSUM_BYTES;
+        return array[at] == SOH && length <= MAX_BODY_BYTES && end <= bytes.size() && isTrailer(end - CHECKSUM_BYTES - 1)
+                ? end
+                : from;
     }
 
     /**
@@ -160,7 +200,7 @@ public final class Framer {
     }
 
     private boolean isTrailer(int at) {
-        return bytes.array()[at + CHECKSUM_BYTES] == SOH && mayStartWith(at, TRAILER);
+        return bytes.array()[at + CHECKSUM_BYTES] == SOH && Bytes.getInt(bytes.array(), at) == TRAILER;
     }
 
     private boolean mayStartWith(int at, byte[] text) {
@@ -179,10 +219,14 @@ public final class Framer {
             view = ByteBuffer.wrap(bytes.array());
         }
         view.limit(end).position(start);
+        passTo(end);
+        return view;
+    }
+
+    private void passTo(int end) {
         start = end;
         hasBegun = true;
         skipping = false;
-        return view;
     }
 
     private static byte[] ascii(String text) {

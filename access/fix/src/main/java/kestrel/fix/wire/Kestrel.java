@@ -41,6 +41,11 @@ public final class Kestrel {
 
     private Kestrel() {}
 
+    /** Whether it is one of the venue's tags. None belongs in a Heartbeat. */
+    static boolean isOwn(int tag) {
+        return isMisplaced(tag, FIX44MsgTypes.Heartbeat);
+    }
+
     /** Whether it is one of the venue's tags, in a type of message where it would have no effect. */
     public static boolean isMisplaced(int tag, int type) {
         return switch (tag) {

@@ -17,7 +17,7 @@ final class Parser {
     private static final long HIGH_BITS = LOW_BITS << 7;
 
     private final Fields fields = new Fields();
-    private final Value digits = new Value();
+    private final Value scratch = new Value();
     private int messageStart;
     private int mostFields;
 
@@ -28,7 +28,7 @@ final class Parser {
         int start = frame.arrayOffset() + frame.position();
         int limit = start + frame.remaining();
         int end = limit - Framer.CHECKSUM_BYTES;
-        if (number(bytes, end + "10=".length(), limit - 1) != Wire.checksum(bytes, start, end)) {
+        if (!hasRightChecksum(bytes, start, end)) {
             return null;
         }
         int at = start;
@@ -50,6 +50,15 @@ final class Parser {
             at = readField(bytes, at, end) + 1;
         }
         return fields;
+    }
+
+    /** Returns false, and says nothing of the message, unless it is whole, sound and usual. It must have a {@link Framer#endOfPlain}. */
+    boolean parseUsual(byte[] bytes, int start, int limit, Shapes shapes, UsualMessage into) {
+        int end = limit - Framer.CHECKSUM_BYTES;
+        int body = endOfField(bytes, start + Framer.PREFIX.length) + 1;
+        return shapes.parseUsual(bytes, body, end, into, scratch, fields)
+                && into.finish(fields.timestamps)
+                && hasRightChecksum(bytes, start, end);
     }
 
     /** Returns where the field's delimiter is. A defect does not end the reading, since a Reject needs the MsgSeqNum. */
@@ -102,9 +111,9 @@ final class Parser {
         return start + (int) length;
     }
 
-    private long number(byte[] bytes, int from, int to) {
-        digits.wrap(bytes, from, to);
-        return Fields.parse(digits);
+    /** {@code end} is where the CheckSum field starts. */
+    private static boolean hasRightChecksum(byte[] bytes, int start, int end) {
+        return Bytes.getLong(bytes, end - 1) >>> Byte.SIZE == Wire.trailerOf(bytes, start, end);
     }
 
     /** It looks at eight bytes at a time, and may so look into the checksum, which follows every field. */

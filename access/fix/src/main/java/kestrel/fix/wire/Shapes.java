@@ -1,9 +1,12 @@
 package kestrel.fix.wire;
 
+import static java.util.Objects.requireNonNullElse;
+
 import com.paritytrading.philadelphia.fix44.FIX44MsgTypes;
 import com.paritytrading.philadelphia.fix44.FIX44Tags;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
+import java.util.List;
 import kestrel.protocol.Bytes;
 import org.jspecify.annotations.Nullable;
 
@@ -16,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * value, is left to the {@link Parser} and the validator, which words every Reject.
  */
 public final class Shapes {
-    /** Enough for a few dozen shapes, in about 14 KiB. A connection that uses more starts the tree again. */
+    /** Enough for a few dozen shapes, in about 16 KiB. A connection that uses more starts the tree again. */
     static final int MAX_NODES = 256;
 
     private static final class Node {
@@ -30,6 +33,15 @@ public final class Shapes {
         /** Null for a firm's private tag. */
         final Dictionary.@Nullable Field field;
 
+        /** See {@link UsualMessage#partOf}. */
+        final int part;
+
+        /** For a field that has no part: the only values with which it changes nothing, or none if any will do. */
+        final List<String> idleValues;
+
+        /** Whether its value can be anything but empty. */
+        final boolean isFree;
+
         /** The first of the fields that may come next. */
         @Nullable
         Node next;
@@ -40,16 +52,28 @@ public final class Shapes {
 
         boolean endsMessage;
 
-        Node(int tag, byte[] opening) {
+        Node(char type, int tag, byte[] opening) {
             this.tag = tag;
             this.opening = Bytes.getLong(Arrays.copyOf(opening, Long.BYTES), 0);
             mask = -1L >>> ((Long.BYTES - opening.length) * Byte.SIZE);
             valueOffset = Integer.toString(tag).length() + 1;
             field = Dictionary.FIX_44.field(tag);
+            part = UsualMessage.partOf(type, tag);
+            idleValues = requireNonNullElse(Support.idleValues(type, tag), List.of());
+            isFree = idleValues.isEmpty() && (field == null || field.isFree() || tag == FIX44Tags.MsgType);
+        }
+
+        /** For a field that has no part. */
+        boolean isIdleWith(Value value, Fields scratch) {
+            boolean isListed = idleValues.isEmpty();
+            for (int i = 0; !isListed && i < idleValues.size(); i++) {
+                isListed = value.is(idleValues.get(i));
+            }
+            return isListed && (field == null || Validator.faultOf(field, value, scratch) == null);
         }
     }
 
-    private final Node root = new Node(0, new byte[Long.BYTES]);
+    private final Node root = new Node(Fields.LONG_TYPE, 0, new byte[Long.BYTES]);
     private int nodes;
 
     /** As {@link Validator#check}, which a message that this has parsed is spared. */
@@ -64,11 +88,7 @@ public final class Shapes {
     boolean parse(byte[] bytes, int from, int to, Fields into) {
         Node node = root;
         for (int at = from; at < to; ) {
-            long eight = Bytes.getLong(bytes, at);
-            node = node.next;
-            while (node != null && (eight & node.mask) != node.opening) {
-                node = node.alternative;
-            }
+            node = next(node, Bytes.getLong(bytes, at));
             if (node == null) {
                 return false;
             }
@@ -86,6 +106,43 @@ public final class Shapes {
         return node.endsMessage;
     }
 
+    /** The same for a message that may be usual. Returns whether it is. The last two arguments are scratch space. */
+    boolean parseUsual(byte[] bytes, int from, int to, UsualMessage into, Value value, Fields scratch) {
+        into.begin(bytes, (char) bytes[from + "35=".length()]);
+        Node node = root;
+        for (int at = from; at < to; ) {
+            node = next(node, Bytes.getLong(bytes, at));
+            if (node == null || node.part == UsualMessage.UNUSUAL) {
+                return false;
+            }
+            int start = at + node.valueOffset;
+            int end = Parser.endOfField(bytes, start);
+            if (end == start || end - start > Wire.MAX_VALUE_BYTES) {
+                return false;
+            } else if (node.part != UsualMessage.NO_PART) {
+                if (!into.add(node.part, start, end)) {
+                    return false;
+                }
+            } else if (!node.isFree) {
+                value.wrap(bytes, start, end);
+                if (!node.isIdleWith(value, scratch)) {
+                    return false;
+                }
+            }
+            at = end + 1;
+        }
+        return node.endsMessage;
+    }
+
+    /** The field after this one that starts with these bytes, or null. */
+    private static @Nullable Node next(Node before, long eight) {
+        Node node = before.next;
+        while (node != null && (eight & node.mask) != node.opening) {
+            node = node.alternative;
+        }
+        return node;
+    }
+
     int nodes() {
         return nodes;
     }
@@ -100,7 +157,7 @@ public final class Shapes {
         }
         Node node = root;
         for (int index = 0; index < valid.count(); index++) {
-            node = follow(node, new Node(valid.tagAt(index), openingOf(valid, index)));
+            node = follow(node, new Node(valid.type(), valid.tagAt(index), openingOf(valid, index)));
         }
         node.endsMessage = true;
     }

@@ -6,7 +6,9 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import kestrel.fix.wire.InvalidField.Fault;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The standard fields that a request may have: those that the venue acts on, those that only describe it, and those whose value asks
@@ -123,6 +125,7 @@ public final class Support {
             .only(FIX44Tags.LastFragment, "Y");
 
     private final BitSet anyValue = new BitSet();
+    private final BitSet acting = new BitSet();
     private final Map<Integer, List<String>> someValues = new HashMap<>();
 
     /** With what every request may have. */
@@ -187,6 +190,25 @@ public final class Support {
         }
     }
 
+    /**
+     * For an order, a cancel or a replace: the values with which a field changes nothing. The list is empty if that holds for any value,
+     * and null if the field must always be looked at.
+     */
+    static @Nullable List<String> idleValues(char type, int tag) {
+        boolean isCancel = type == FIX44MsgTypes.OrderCancelRequest;
+        if (tag == FIX44Tags.PossDupFlag || tag == FIX44Tags.PossResend) {
+            return List.of("N");
+        } else if (tag == FIX44Tags.DeliverToCompID
+                || tag == FIX44Tags.OrigOrdModTime
+                || Kestrel.isOwn(tag)
+                || ORDER.acting.get(tag)) {
+            return null;
+        }
+        return isCancel || ORDER.anyValue.get(tag) || Dictionary.FIX_44.field(tag) == null
+                ? List.of()
+                : ORDER.someValues.get(tag);
+    }
+
     /** Empty if the message names none. */
     public static String symbolOf(Fields message) {
         String symbol = message.text(FIX44Tags.Symbol, "");
@@ -247,6 +269,7 @@ public final class Support {
     }
 
     private Support acts(int... tags) {
+        IntStream.of(tags).forEach(acting::set);
         return describes(tags);
     }
 

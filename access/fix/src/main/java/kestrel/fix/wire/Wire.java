@@ -6,6 +6,7 @@ import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import kestrel.client.Step;
 import kestrel.client.TextBuffer;
 import kestrel.protocol.Bytes;
@@ -37,7 +38,14 @@ public final class Wire {
     /** The CheckSum field with the digits 000, from the lowest byte up. */
     private static final long TRAILER = 0x01_3030_303D_3031L;
 
+    /** By checksum. */
+    private static final long[] TRAILERS = LongStream.range(0, 256)
+            .map(sum -> TRAILER + ((sum / 100) << 24 | (sum / 10 % 10) << 32 | (sum % 10) << 40))
+            .toArray();
+
     private final Parser parser = new Parser();
+    private @Nullable UsualRun usualRun;
+
     /** After its {@link #HEAD_ROOM}, from the delimiter that follows BodyLength. */
     private final TextBuffer body = new TextBuffer(Framer.MAX_BODY_BYTES);
 
@@ -57,6 +65,13 @@ public final class Wire {
     /** The same, but quicker for a message whose shape its connection has sent before. */
     public @Nullable Fields parse(ByteBuffer frame, Shapes shapes) {
         return parser.parse(frame, shapes);
+    }
+
+    public UsualRun usualRun() {
+        if (usualRun == null) {
+            usualRun = new UsualRun(parser);
+        }
+        return usualRun;
     }
 
     /** Starts a message with its standard header. */
@@ -119,9 +134,13 @@ public final class Wire {
         }
         start -= Framer.PREFIX.length;
         System.arraycopy(Framer.PREFIX, 0, bytes, start, Framer.PREFIX.length);
-        long sum = checksum(bytes, start, body.size());
-        body.packed(TRAILER + ((sum / 100) << 24 | (sum / 10 % 10) << 32 | (sum % 10) << 40));
+        body.packed(trailerOf(bytes, start, body.size()));
         to.writeBytes(body.array(), start, body.size() - start);
+    }
+
+    /** The CheckSum field that must follow these bytes, from the lowest byte up. */
+    static long trailerOf(byte[] bytes, int from, int to) {
+        return TRAILERS[checksum(bytes, from, to)];
     }
 
     /** The sum of at least eight bytes, modulo 256. Eight are added at a time, in four lanes. */

@@ -13,6 +13,8 @@ import kestrel.fix.wire.InvalidField;
 import kestrel.fix.wire.Kestrel;
 import kestrel.fix.wire.Oversized;
 import kestrel.fix.wire.Shapes;
+import kestrel.fix.wire.UsualMessage;
+import kestrel.fix.wire.UsualRun;
 import kestrel.fix.wire.Wire;
 import kestrel.protocol.MalformedException;
 import org.jspecify.annotations.Nullable;
@@ -95,13 +97,20 @@ public final class Connection {
 
     /**
      * Hands on whole messages for as long as they are wanted, and stops reading while too many wait. Returns whether it
-     * stopped at the limit or at that time, which it looks at only after a message.
+     * stopped at the limit or at that time, which it looks at only after a message or a run of usual ones.
      */
     boolean read(int limit, long untilNanos) {
         int left = limit;
+        UsualRun run = wire.usualRun();
+        run.clear();
         try {
             for (; left > 0 && !deaf && (session == null || session.isListening()); left--) {
                 ByteBuffer frame = session == null ? null : session.nextInOrder();
+                if (frame == null && session != null && takeUsual(session, run, left)) {
+                    deadlineNanos = NEVER;
+                    left = run.hasNext() || thread.platform().nanos() < untilNanos ? left : 1;
+                    continue;
+                }
                 frame = frame == null ? framer.next() : frame;
                 if (session == null && framer.hasSkipped()) {
                     throw new MalformedException("the first bytes must be a Logon");
@@ -190,6 +199,22 @@ public final class Connection {
             }
         }
         return left;
+    }
+
+    /** Returns false if the framer's next message, if any, must take the general way. */
+    private boolean takeUsual(Session open, UsualRun run, int most) {
+        if (!run.hasNext()) {
+            if (!run.fill(framer, shapes, most)) {
+                return false;
+            }
+            open.prepare(run);
+        }
+        UsualMessage message = run.next();
+        boolean isTaken = open.onUsual(message, run);
+        if (isTaken) {
+            framer.pass(message);
+        }
+        return isTaken;
     }
 
     private void onFrame(ByteBuffer frame) {

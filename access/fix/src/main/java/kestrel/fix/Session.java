@@ -22,6 +22,8 @@ import kestrel.client.ReportListener;
 import kestrel.fix.wire.Fields;
 import kestrel.fix.wire.InvalidField;
 import kestrel.fix.wire.Kestrel;
+import kestrel.fix.wire.UsualMessage;
+import kestrel.fix.wire.UsualRun;
 import kestrel.protocol.Listing;
 import kestrel.protocol.Rulebook;
 import kestrel.protocol.client.Accounts;
@@ -179,6 +181,21 @@ final class Session implements SessionContext, Inbound.Listener {
                 connection.socket.close();
             }
         }
+    }
+
+    /** Goes before the run's first message, and stands for hearing them all. */
+    void prepare(UsualRun run) {
+        onHeard();
+        requireNonNull(parts).inbound.prepare(run, parts.venue.entry.usual);
+    }
+
+    /** Returns false, having done nothing, if the message must come through {@link #onMessage}. */
+    boolean onUsual(UsualMessage message, UsualRun run) {
+        if (stage != Stage.OPEN || parts == null || !parts.inbound.onUsual(message, run, parts.venue.entry.usual)) {
+            return false;
+        }
+        parts.confirmations.stallIfDue();
+        return true;
     }
 
     /** For a message that cannot be read. Returns false if an earlier copy has had its answer. */

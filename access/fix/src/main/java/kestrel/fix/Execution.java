@@ -362,11 +362,14 @@ final class Execution {
         }
         readText(origClOrdId, baseline == null ? null : order.label, in);
         if (baseline != null) {
-            orderId = (storedSide & ID_OF_NAME) == 0 ? in.varint() : knownId != 0 ? knownId : firstName().id();
+            orderId = (storedSide & ID_OF_NAME) == 0
+                    ? in.varint()
+                    : knownId != 0 ? knownId : firstName().id();
         }
         reason = (storedSide & FOR_USUAL_REASON) != 0
                 ? usualReason()
-                : readText(reasonText, baseline == null ? null : USUAL_REASON_TEXT, in).toString();
+                : readText(reasonText, baseline == null ? null : USUAL_REASON_TEXT, in)
+                        .toString();
         switch (type) {
             case ExecTypeValues.New, ExecTypeValues.Replaced, ExecTypeValues.Canceled -> locked = in.varint();
             case ExecTypeValues.Trade, ExecTypeValues.TradeCancel -> {
@@ -444,7 +447,8 @@ final class Execution {
         boolean ended = status == OrdStatusValues.Canceled
                 || status == OrdStatusValues.Expired
                 || status == OrdStatusValues.Calculated;
-        wire.put(FIX44Tags.LeavesQty, ended ? 0 : Math.max(0, order.total - order.filled), lot).put(FIX44Tags.CumQty, order.filled, lot);
+        wire.put(FIX44Tags.LeavesQty, ended ? 0 : Math.max(0, order.total - order.filled), lot)
+                .put(FIX44Tags.CumQty, order.filled, lot);
         wire.put(FIX44Tags.AvgPx, averagePrice(wire.text(), tick)).putTime(FIX44Tags.TransactTime, timeMillis);
         if ((flags & WORKING) != 0) {
             wire.put(FIX44Tags.WorkingIndicator, 'Y');

@@ -36,7 +36,8 @@ final class Executions {
     private final boolean dropCopy;
     private final Execution execution = new Execution();
 
-    // Of the event that is being reported: its order, the name that the session had for that, and the one that it has given up.
+    // Of the event that is being reported: its order, the name that the session had for that, and the one that it has
+    // given up.
     private final OrderImage order = new OrderImage();
     private final ClOrdId known = new ClOrdId();
     private final ClOrdId before = new ClOrdId();
@@ -222,8 +223,7 @@ final class Executions {
         // An event without a state is of a plain order that has not traded, whose terms only its requests give. In a
         // gap it may
         // have been replaced, or have taken another's id.
-        OrderState held =
-                row == NONE || (inGap && !orders.hasCurrentTerms(row)) ? OrderState.NONE : orders.state(row);
+        OrderState held = row == NONE || (inGap && !orders.hasCurrentTerms(row)) ? OrderState.NONE : orders.state(row);
         if (cause != null && cause.action == Action.REPLACE && event.outcome != Outcome.CANCELLED) {
             return counted(held, cause.price, cause.quantity, event);
         }

@@ -334,8 +334,7 @@ abstract sealed class OrderRows permits OrderTable {
             case REPORTED_ALIAS -> names.loadNewAlias(reported.account, in.varint(), reported.orderId);
             case REPORTED_ALIAS_RETIRED ->
                 names.loadRetiredAlias(reported.account, in.varint(), reported.orderId, in.varint());
-            case ORDER_SENT ->
-                loadSent(in.varint(), in.varint(), loadLabel(in));
+            case ORDER_SENT -> loadSent(in.varint(), in.varint(), loadLabel(in));
             case SHORT_ORDER_SENT -> {
                 long account = in.varint();
                 loaded.readLike(requireNonNull(baseline).label(), in);

@@ -118,7 +118,10 @@ public final class Framer {
             length = length * 10 + array[at] - '0';
         }
         int end = at + 1 + length + CHECKSUM_BYTES;
-        return array[at] == SOH && length <= MAX_BODY_BYTES && end <= bytes.size() && isTrailer(end - CHECKSUM_BYTES - 1)
+        return array[at] == SOH
+                        && length <= MAX_BODY_BYTES
+                        && end <= bytes.size()
+                        && isTrailer(end - CHECKSUM_BYTES - 1)
                 ? end
                 : from;
     }

@@ -13,12 +13,13 @@ import kestrel.protocol.funds.RequestRun;
  * @param run the most requests in one message
  * @param uncommitted how many batches could be undone
  * @param isInSnapshot whether a snapshot has just begun in every turn, and so has yet to sweep any row
+ * @param storedBytes what each request adds to its session's store, as a FIX request adds 74
  */
-record Conditions(String api, int rate, int run, int uncommitted, boolean isInSnapshot, boolean hasSpareThread) {
+record Conditions(String api, int rate, int run, int uncommitted, boolean isInSnapshot, boolean hasSpareThread, int storedBytes) {
     static Conditions parse(String text) {
         List<String> parts = List.of(text.split(":", -1));
         Map<String, Integer> values = new HashMap<>(
-                Map.of("rate", 300_000, "run", RequestRun.MAX_REQUESTS, "uncommitted", 4, "snapshot", 0, "spare", 0));
+                Map.of("rate", 300_000, "run", RequestRun.MAX_REQUESTS, "uncommitted", 4, "snapshot", 0, "spare", 0, "stored", 0));
         for (String part : parts.subList(1, parts.size())) {
             String[] sides = part.split("=", -1);
             if (sides.length != 2 || values.replace(sides[0], Integer.parseInt(sides[1])) == null) {
@@ -31,6 +32,7 @@ record Conditions(String api, int rate, int run, int uncommitted, boolean isInSn
                 values.getOrDefault("run", 0),
                 values.getOrDefault("uncommitted", 0),
                 values.getOrDefault("snapshot", 0) != 0,
-                values.getOrDefault("spare", 0) != 0);
+                values.getOrDefault("spare", 0) != 0,
+ values.getOrDefault("stored", 0));
     }
 }

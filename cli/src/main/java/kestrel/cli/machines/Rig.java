@@ -11,6 +11,7 @@ import kestrel.bench.workload.TrafficPlan;
 import kestrel.bench.workload.Workload;
 import kestrel.cli.input.ListingFiles;
 import kestrel.protocol.Action;
+import kestrel.protocol.Decoder;
 import kestrel.protocol.Encoder;
 import kestrel.protocol.Key;
 import kestrel.protocol.Listing;
@@ -22,6 +23,7 @@ import kestrel.protocol.Venue;
 import kestrel.protocol.funds.Call;
 import kestrel.protocol.funds.Envelope;
 import kestrel.protocol.funds.RequestRun;
+import kestrel.protocol.funds.SessionStoreCall;
 
 /**
  * Sends {@code bench}'s traffic through one build's {@link Chain}. {@link MachineTimes} loads it once for each build, so it
@@ -33,6 +35,9 @@ public final class Rig implements IntFunction<long[]>, Supplier<String> {
     private static final int SHARDS = 40;
     private static final int SENDERS = 4;
     private static final int DEPOSITS_PER_BATCH = 3900;
+    private static final long STORE_WRITER = 1;
+    /** A store is trimmed by so much whenever it holds twice that. */
+    private static final long TRIMMED_BYTES = 4 << 20;
 
     private final Conditions conditions;
     private final Chain chain;
@@ -46,6 +51,9 @@ public final class Rig implements IntFunction<long[]>, Supplier<String> {
         Encoder message = new Encoder();
         int roomInMessage;
         long number;
+        long storedUpTo;
+        long storeStart;
+        long storeEnd;
 
         Sender(Traffic traffic, int session) {
             this.traffic = traffic;
@@ -57,7 +65,8 @@ public final class Rig implements IntFunction<long[]>, Supplier<String> {
         conditions = Conditions.parse(api);
         Workload workload = Workload.parse(workloadName);
         Listing listing = ListingFiles.standard(PAIRS, 1, SHARDS);
-        chain = new Chain(new Venue(1, listing, List.of(KEY), new Placement(List.of())), conditions);
+        Venue venue = new Venue(1, listing, List.of(KEY), new Placement(List.of()));
+        chain = new Chain(venue, conditions);
         Population people = new Population(listing, accounts, PAIRS);
         List<Call.Transfers.Row> rows = new ArrayList<>();
         for (long account = 1; account <= accounts; account++) {
@@ -72,6 +81,9 @@ public final class Rig implements IntFunction<long[]>, Supplier<String> {
         for (int i = 0; i < SENDERS; i++) {
             senders.add(new Sender(new Traffic(people, people.accounts().part(i, SENDERS), plan), i + 1));
             call(i + 1, new Call.Attach(i + 1, 1, false));
+            if (conditions.storedBytes() > 0) {
+                call(i + 1, new SessionStoreCall.Open(1, i + 1, STORE_WRITER, venue.digestOfKeys(), 0));
+            }
         }
     }
 
@@ -100,6 +112,9 @@ public final class Rig implements IntFunction<long[]>, Supplier<String> {
                 first = other.traffic.dueNanos() < first.traffic.dueNanos() ? other : first;
             }
             if (first.roomInMessage == 0) {
+                if (conditions.storedBytes() > 0) {
+                    messages.add(nextBlock(first));
+                }
                 first.roomInMessage = conditions.run();
                 first.message = Envelope.write(first.session, KEY, new Encoder());
                 messages.add(first.message);
@@ -117,7 +132,17 @@ public final class Rig implements IntFunction<long[]>, Supplier<String> {
         chain.runBatch(messages.stream().map(Encoder::toArray).toList(), nowNanos);
     }
 
-    /** A FIX session's stored messages are left out. */
+    /** What the session stores for the requests since its last block. Funds never reads it, so zeros will do. */
+    private Encoder nextBlock(Sender sender) {
+        int length = (int) (sender.number - sender.storedUpTo) * conditions.storedBytes() & -SessionStoreCall.ALIGNMENT;
+        sender.storeStart += sender.storeEnd - sender.storeStart >= 2 * TRIMMED_BYTES ? TRIMMED_BYTES : 0;
+        Encoder message = Envelope.write(sender.session, KEY, new Encoder());
+        new SessionStoreCall.Append(sender.number + 2, sender.session, STORE_WRITER, sender.storeEnd, true, sender.storeStart, false, 0, Decoder.of(new byte[length])).write(message);
+        sender.storedUpTo = sender.number;
+        sender.storeEnd += length;
+        return message;
+    }
+
     private Request asSentThroughApi(Request request) {
         return switch (conditions.api()) {
             case "binary" -> request;

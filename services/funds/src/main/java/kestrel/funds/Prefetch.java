@@ -194,6 +194,7 @@ public final class Prefetch {
         lastFilled = NONE;
         filledBefore = NONE;
         newOrders.clear();
+        newRows.clear();
         orders.clear();
         filledOrders.clear();
         payers.clear();

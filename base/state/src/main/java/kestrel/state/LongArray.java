@@ -80,6 +80,17 @@ public final class LongArray extends Rows {
         return Lookahead.touch(rows, count, 0);
     }
 
+    /** The same for short runs within wide rows. Each is named by its first word, counted from the array's start. */
+    public long fetchRuns(long[] firstWords, int count, int length) {
+        int shift = Integer.numberOfTrailingZeros(width);
+        Invariant.check(width == 1 << shift && length <= width, "the rows' width is a power of two, and holds a run");
+        for (int i = 0; i < count; i++) {
+            long field = Math.min(firstWords[i] & (width - 1), width - length);
+            firstWords[i] = readAny((int) (firstWords[i] >>> shift)) + field * Long.BYTES;
+        }
+        return Lookahead.touch(firstWords, count, 0) + Lookahead.touch(firstWords, count, (length - 1L) * Long.BYTES);
+    }
+
     private long addressToRead(int row) {
         return isWithin(row, chunkRows()) ? head + row * rowBytes : readAny(row);
     }

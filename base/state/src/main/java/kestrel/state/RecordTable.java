@@ -5,6 +5,7 @@ import static org.agrona.UnsafeApi.putLong;
 import static org.agrona.UnsafeApi.setMemory;
 
 import java.lang.ref.Reference;
+import kestrel.protocol.Bytes;
 import kestrel.protocol.Decoder;
 import kestrel.protocol.Encoder;
 import kestrel.protocol.MalformedException;
@@ -280,6 +281,20 @@ public final class RecordTable extends Rows {
             undoLog.saveWords(row + FIELDS + offset(first), (int) (offset(last) / Long.BYTES) - first + 1);
         }
         return row + readRights + Handles.rights(0, last + 1);
+    }
+
+    /** Sets so many fields to the little-endian words that start at this offset. */
+    public void setFields(int slot, int first, int count, byte[] words, int offset) {
+        long row = addressToEdit(slot) + FIELDS;
+        long start = row + offset(first);
+        long end = row + offset(first + count - 1) + Long.BYTES;
+        if (undoLog != null) {
+            undoLog.savePart(row, start, count);
+        }
+        for (int i = 0, limit = (int) (end - start); i < limit; i += Long.BYTES) {
+            putLong(start + i, Bytes.getLong(words, offset + i));
+        }
+        Reference.reachabilityFence(this);
     }
 
     public static long field(long handle, int field) {

@@ -198,6 +198,13 @@ public final class UndoLog {
         saveWords(address, count);
     }
 
+    /** As {@link #saveWords}, within the row whose fields start at {@code row}. */
+    void savePart(long row, long address, int count) {
+        if (row != lastRow) {
+            saveWords(address, count);
+        }
+    }
+
     /** Goes before any of so many words changes. */
     void saveWords(long address, int count) {
         long bytes = (long) count * Long.BYTES;

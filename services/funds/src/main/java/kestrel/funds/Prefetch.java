@@ -33,8 +33,9 @@ public final class Prefetch {
     private final Lookahead stakes;
     private final Lookahead finishedOrders;
 
-    // Whether the group has named requests or tracked orders, and whether it decides requests.
+    // Whether the group has named requests or tracked orders, and whether it has new named orders, and whether it decides requests.
     private boolean hasNames;
+    private boolean hasNamedOrders;
     private boolean decides;
 
     // The two orders of the latest trade, which the next few changes often name again.
@@ -79,6 +80,7 @@ public final class Prefetch {
         decides = true;
         receipt(request.account, request.clientOrderId);
         if (request.action == Action.NEW) {
+            hasNamedOrders = true;
             receipt(-request.account, RepeatCheck.idOfMiss(request.order(), state.originOf(request.pair)));
             state.tracked.expectNote(request.account, request.clientOrderId);
         }
@@ -94,6 +96,7 @@ public final class Prefetch {
 
     /** What more it needs if it is marked once. */
     public void namedAcceptance(Request request) {
+        hasNamedOrders |= request.action == Action.NEW;
         if (request.action != Action.NEW || !state.rules.keepReceiptsInRing()) {
             receipt(request.account, request.clientOrderId);
             state.tracked.expectNote(request.account, request.clientOrderId);
@@ -143,6 +146,12 @@ public final class Prefetch {
         state.receipts.expect(account, clientOrderId);
     }
 
+    /** The receipt of a cancel or replace that its shard has answered. */
+    public void finishedRequest(long account, long clientOrderId) {
+        hasNames = true;
+        state.receipts.expectPending(account, clientOrderId);
+    }
+
     /** The receipt and the note of an order that has ended. */
     public void finishedOrder(long account, long clientOrderId) {
         receipt(account, clientOrderId);
@@ -175,6 +184,9 @@ public final class Prefetch {
         newOrders.fetchBuckets();
         newRows.addFreeSlots(payerCount);
         newRows.fetchRecords();
+        if (hasNamedOrders) {
+            state.tracked.fetchForNew(newRows);
+        }
         payers.fetchBuckets();
         orders.fetchRecords();
         payers.fetchRecords();
@@ -193,6 +205,7 @@ public final class Prefetch {
         fetchNames();
         lastFilled = NONE;
         filledBefore = NONE;
+        hasNamedOrders = false;
         newOrders.clear();
         newRows.clear();
         orders.clear();

@@ -3,7 +3,6 @@ package kestrel.funds.fixstore;
 import static kestrel.state.RecordTable.NONE;
 
 import java.util.stream.IntStream;
-import kestrel.protocol.Bytes;
 import kestrel.protocol.Decoder;
 import kestrel.protocol.Encoder;
 import kestrel.protocol.Rulebook;
@@ -157,13 +156,13 @@ public final class SessionStores {
     /** Does not consume {@code bytes}. */
     public void append(int sessionStore, Decoder bytes) {
         long position = end(sessionStore);
+        prefetch(sessionStore, position / BLOCK_BYTES, Math.ceilDiv(position + bytes.remaining(), BLOCK_BYTES));
         for (int from = bytes.offset(), limit = from + bytes.remaining(); from < limit; ) {
-            long block = blocks.edit(blocks.findOrInsert(sessionStore, position / BLOCK_BYTES));
-            do {
-                RecordTable.setField(block, wordOf(position), Bytes.getLong(bytes.array(), from));
-                from += Long.BYTES;
-                position += Long.BYTES;
-            } while (from < limit && position % BLOCK_BYTES != 0);
+            int words = Math.min(BLOCK_WORDS - wordOf(position), Math.ceilDiv(limit - from, Long.BYTES));
+            int block = blocks.findOrInsert(sessionStore, position / BLOCK_BYTES);
+            blocks.setFields(block, wordOf(position), words, bytes.array(), from);
+            from += words * Long.BYTES;
+            position += (long) words * Long.BYTES;
         }
         sessionStores.set(sessionStore, END, position);
     }

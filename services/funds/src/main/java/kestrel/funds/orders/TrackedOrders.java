@@ -32,6 +32,8 @@ public final class TrackedOrders {
 
     private static final int LABEL = 2;
 
+    private static final int FREED_ROWS = 1 << 14;
+
     private final Orders orders;
     private final OrderNotes notes;
     private final Rules rules;
@@ -47,6 +49,14 @@ public final class TrackedOrders {
 
     private final Lookahead expectedNotes;
     private final long[] wanted = new long[4 * Lookahead.GROUP];
+
+    /**
+     * The top of the list of free rows, as a stack that wraps round. The list itself cannot be fetched ahead, since each row names the next.
+     * This is only a hint, and is wrong for a while after a load or an undo.
+     */
+    private final int[] freedRows = new int[FREED_ROWS];
+
+    private int freedCount;
 
     /** Keeps the compiler from dropping the loads. */
     long touched;
@@ -97,6 +107,7 @@ public final class TrackedOrders {
             rows.set(number, FILLED_VALUE, free);
             counters.set(0, ((counts >>> Integer.SIZE) - 1) << Integer.SIZE | number);
             links.set(order, 0);
+            freedRows[freedCount++ & (FREED_ROWS - 1)] = number;
         }
     }
 
@@ -194,11 +205,22 @@ public final class TrackedOrders {
         }
     }
 
+    /** Pulls into the processor's cache what {@link #add} will write for the orders that take these slots. */
+    public void fetchForNew(Lookahead newOrders) {
+        int count = Math.min(newOrders.slotCount(), wanted.length);
+        newOrders.fetchRowsOfSlots(links);
+        for (int i = 0; i < count; i++) {
+            wanted[i] = i < freedCount ? freedRows[(freedCount - 1 - i) & (FREED_ROWS - 1)] : size() + 1L + i;
+        }
+        touched += rows.fetch(wanted, count);
+    }
+
     private int takeRow() {
         long counts = counters.get(0);
         long size = (counts >>> Integer.SIZE) + 1;
         int free = (int) counts;
         counters.set(0, size << Integer.SIZE | (free == NONE ? NONE : rows.get(free, FILLED_VALUE)));
+        freedCount = free == NONE ? 0 : Math.max(0, freedCount - 1);
         return free == NONE ? (int) size : free;
     }
 

@@ -95,9 +95,12 @@ public final class Feedback {
                 prefetch.finishedOrder(effect.account(), effect.id());
                 yield gatherOrder();
             }
+            case RECEIPT_END -> {
+                prefetch.finishedRequest(effect.account(), effect.id());
+                yield 0;
+            }
             case POSTING -> prefetch.balance(effect.account(), effect.subject());
             case LEVEL_FILL,
-                    RECEIPT_END,
                     LADDER,
                     VALUE_LIMIT,
                     NUMBERED_LIMIT,

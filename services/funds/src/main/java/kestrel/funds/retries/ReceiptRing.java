@@ -8,6 +8,7 @@ import java.util.function.LongPredicate;
 import kestrel.protocol.Outcome;
 import kestrel.state.Invariant;
 import kestrel.state.LongArray;
+import kestrel.state.Lookahead;
 import kestrel.state.Memory;
 import org.jspecify.annotations.Nullable;
 
@@ -64,8 +65,15 @@ final class ReceiptRing {
      */
     private final LongArray lastMarks;
 
-    /** By hash, the place of the last pending receipt. Its shard answers within milliseconds, and this then spares a search. */
+    /**
+     * By hash, the last pending receipt, as an entry of the index has it. Its shard answers within milliseconds, and this then spares a search.
+     */
     private final long[] latestPending = new long[PENDING_SLOTS];
+
+    /** The hashes of pending receipts, and then their words in {@link #frames}. */
+    private final long[] expectedPending = new long[Lookahead.GROUP];
+
+    private int expectedPendingCount;
 
     private final Receipt found = new Receipt();
     private final long[] row = new long[ReceiptRow.MAX_WORDS + 1];
@@ -93,7 +101,7 @@ final class ReceiptRing {
         index = new RingIndex(memory);
         lastMarks = memory.newDerivedArray(1);
         memory.afterUndo(() -> {
-            Arrays.fill(latestPending, NOWHERE);
+            Arrays.fill(latestPending, 0);
             readCounters();
             index.goBackTo(startPlace, endPlace);
         });
@@ -101,7 +109,7 @@ final class ReceiptRing {
 
     /** Call it once, before all else or after a load. The salt is a secret, so that clients cannot pick ids that collide. */
     void buildIndex(long salt) {
-        Arrays.fill(latestPending, NOWHERE);
+        Arrays.fill(latestPending, 0);
         saltA = ODD_A ^ salt;
         saltB = ODD_B ^ fold(salt, ODD_B);
         readCounters();
@@ -141,8 +149,39 @@ final class ReceiptRing {
         }
     }
 
+    void expectPending(long account, long id) {
+        if (expectedPendingCount < expectedPending.length) {
+            expectedPending[expectedPendingCount++] = hash(account, id);
+        }
+    }
+
     void fetch() {
+        fetchPending();
         index.fetch();
+    }
+
+    /** Each step has a loop of its own, so that its cache misses overlap. */
+    private void fetchPending() {
+        long loaded = 0;
+        for (int i = 0; i < expectedPendingCount; i++) {
+            loaded += latestPending[slotOf((int) expectedPending[i])];
+        }
+        int count = 0;
+        for (int i = 0; i < expectedPendingCount; i++) {
+            int hash = (int) expectedPending[i];
+            long place = likelyPending(hash);
+            if (place == NOWHERE) {
+                index.expect(hash);
+            } else {
+                expectedPending[count++] = (long) frameOf(place) * PAGE_WORDS + within(place);
+            }
+        }
+        touched += loaded + frames.fetchRuns(expectedPending, count, ReceiptRow.MIN_WORDS);
+        expectedPendingCount = 0;
+    }
+
+    private long likelyPending(int hash) {
+        return index.placeIn(latestPending[slotOf(hash)], hash);
     }
 
     /** Returns the place of the receipt, or {@link RingIndex#NOWHERE}. */
@@ -161,10 +200,10 @@ final class ReceiptRing {
 
     /** As {@link #find}, for a receipt that is likely to be pending, and to have been added lately. */
     long findPending(long account, long id) {
-        long place = latestPending[slotOf(hash(account, id))];
+        long place = likelyPending(hash(account, id));
         wantedAccount = account;
         wantedId = id;
-        return place >= startPlace && isWanted(place) ? place : find(account, id);
+        return place != NOWHERE && isWanted(place) ? place : find(account, id);
     }
 
     /** The result is valid until the next call. */
@@ -313,7 +352,7 @@ final class ReceiptRing {
         int hash = hash(receipt.account, receipt.clientOrderId);
         index.add(hash, place);
         if (Receipt.isPending(receipt.kind)) {
-            latestPending[slotOf(hash)] = place;
+            latestPending[slotOf(hash)] = RingIndex.entry(hash, place);
         }
         if (receipt.account < 0) {
             lastMarks.set(groupOf(receipt.account), place + 1);

@@ -99,6 +99,11 @@ public final class Receipts {
         }
     }
 
+    /** For the next {@link #fetch}: a receipt that will be finished. */
+    public void expectPending(long account, long id) {
+        ring.expectPending(account, id);
+    }
+
     /** Pulls what is expected into the processor's cache. */
     public void fetch(boolean forDecisions) {
         ring.fetch();

@@ -80,13 +80,22 @@ final class RingIndex {
             for (int i = 0; i < ENTRIES; i++) {
                 long entry = field(row, i);
                 if (entry == 0 || offsetOf(entry) >= length) {
-                    buckets.set(bucket, i, (long) hash << Integer.SIZE | (place & LOW_HALF));
+                    buckets.set(bucket, i, entry(hash, place));
                     return;
                 }
             }
             buckets.set(bucket, OVERFLOW, Math.max(field(row, OVERFLOW), place + 1));
         }
         throw Invariant.broken("the index of receipts has room");
+    }
+
+    static long entry(int hash, long place) {
+        return (long) hash << Integer.SIZE | (place & LOW_HALF);
+    }
+
+    /** The place in an {@link #entry}, or {@link #NOWHERE} if that has lapsed or is of another hash. */
+    long placeIn(long entry, int hash) {
+        return (int) (entry >> Integer.SIZE) == hash && hasLapsed(entry) == 0 ? start + offsetOf(entry) : NOWHERE;
     }
 
     /** False only if {@link #find} would find nothing. Nearly every id is new, so this is all that most searches take. */

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import kestrel.bench.workload.Message;
 import kestrel.bench.workload.Population;
 import kestrel.bench.workload.Traffic;
@@ -44,9 +45,10 @@ public final class Rig implements IntFunction<long[]>, Supplier<String> {
     private final List<Sender> senders = new ArrayList<>();
     private final Message next = new Message();
 
-    private static final class Sender {
-        final Traffic traffic;
-        final int session;
+    private record Sender(Traffic traffic, List<Session> sessions) {}
+
+    private static final class Session {
+        final int id;
         final RequestRun run = new RequestRun();
         Encoder message = new Encoder();
         int roomInMessage;
@@ -55,9 +57,8 @@ public final class Rig implements IntFunction<long[]>, Supplier<String> {
         long storeStart;
         long storeEnd;
 
-        Sender(Traffic traffic, int session) {
-            this.traffic = traffic;
-            this.session = session;
+        Session(int id) {
+            this.id = id;
         }
     }
 
@@ -78,11 +79,17 @@ public final class Rig implements IntFunction<long[]>, Supplier<String> {
             }
         }
         TrafficPlan plan = new TrafficPlan(workload, conditions.rate(), seed, 0);
+        int each = Math.max(1, conditions.sessions() / SENDERS);
         for (int i = 0; i < SENDERS; i++) {
-            senders.add(new Sender(new Traffic(people, people.accounts().part(i, SENDERS), plan), i + 1));
-            call(i + 1, new Call.Attach(i + 1, 1, false));
-            if (conditions.storedBytes() > 0) {
-                call(i + 1, new SessionStoreCall.Open(1, i + 1, STORE_WRITER, venue.digestOfKeys(), 0));
+            List<Session> sessions = IntStream.rangeClosed(i * each + 1, (i + 1) * each)
+                    .mapToObj(Session::new)
+                    .toList();
+            senders.add(new Sender(new Traffic(people, people.accounts().part(i, SENDERS), plan), sessions));
+            for (Session session : sessions) {
+                call(session.id, new Call.Attach(session.id, 1, false));
+                if (conditions.storedBytes() > 0) {
+                    call(session.id, new SessionStoreCall.Open(1, session.id, STORE_WRITER, venue.digestOfKeys(), 0));
+                }
             }
         }
     }
@@ -104,42 +111,46 @@ public final class Rig implements IntFunction<long[]>, Supplier<String> {
 
     private void runBatch(int size) {
         List<Encoder> messages = new ArrayList<>();
-        senders.forEach(sender -> sender.roomInMessage = 0);
+        List<Session> heard = new ArrayList<>();
         long nowNanos = 0;
         for (int i = 0; i < size; i++) {
             Sender first = senders.getFirst();
             for (Sender other : senders) {
                 first = other.traffic.dueNanos() < first.traffic.dueNanos() ? other : first;
             }
-            if (first.roomInMessage == 0) {
-                if (conditions.storedBytes() > 0) {
-                    messages.add(nextBlock(first));
-                }
-                first.roomInMessage = conditions.run();
-                first.message = Envelope.write(first.session, KEY, new Encoder());
-                messages.add(first.message);
-                // The rig has every answer by now, but those that wait for results.
-                first.run.start(first.session, 1, Math.max(0, first.number - MachineTimes.TURN), first.message);
-            }
             nowNanos = first.traffic.dueNanos();
             first.traffic.next(next);
+            Session from = first.sessions.get((int) (next.request.account % first.sessions.size()));
+            if (from.roomInMessage == 0) {
+                if (conditions.storedBytes() > 0) {
+                    messages.add(nextBlock(from));
+                }
+                from.roomInMessage = conditions.run();
+                from.message = Envelope.write(from.id, KEY, new Encoder());
+                messages.add(from.message);
+                heard.add(from);
+                // The rig has every answer by now, but those that wait for results.
+                long unanswered = Math.ceilDiv(MachineTimes.TURN, first.sessions.size());
+                from.run.start(from.id, 1, Math.max(0, from.number - unanswered), from.message);
+            }
             if (next.kind != Message.Kind.READ) {
-                next.request.number = ++first.number;
-                first.roomInMessage--;
-                first.run.write(asSentThroughApi(next.request), first.message);
+                next.request.number = ++from.number;
+                from.roomInMessage--;
+                from.run.write(asSentThroughApi(next.request), from.message);
             }
         }
+        heard.forEach(session -> session.roomInMessage = 0);
         chain.runBatch(messages.stream().map(Encoder::toArray).toList(), nowNanos);
     }
 
     /** What the session stores for the requests since its last block. Funds never reads it, so zeros will do. */
-    private Encoder nextBlock(Sender sender) {
-        int length = (int) (sender.number - sender.storedUpTo) * conditions.storedBytes() & -SessionStoreCall.ALIGNMENT;
-        sender.storeStart += sender.storeEnd - sender.storeStart >= 2 * TRIMMED_BYTES ? TRIMMED_BYTES : 0;
-        Encoder message = Envelope.write(sender.session, KEY, new Encoder());
-        new SessionStoreCall.Append(sender.number + 2, sender.session, STORE_WRITER, sender.storeEnd, true, sender.storeStart, false, 0, Decoder.of(new byte[length])).write(message);
-        sender.storedUpTo = sender.number;
-        sender.storeEnd += length;
+    private Encoder nextBlock(Session session) {
+        int length = (int) (session.number - session.storedUpTo) * conditions.storedBytes() & -SessionStoreCall.ALIGNMENT;
+        session.storeStart += session.storeEnd - session.storeStart >= 2 * TRIMMED_BYTES ? TRIMMED_BYTES : 0;
+        Encoder message = Envelope.write(session.id, KEY, new Encoder());
+        new SessionStoreCall.Append(session.number + 2, session.id, STORE_WRITER, session.storeEnd, true, session.storeStart, false, 0, Decoder.of(new byte[length])).write(message);
+        session.storedUpTo = session.number;
+        session.storeEnd += length;
         return message;
     }
 

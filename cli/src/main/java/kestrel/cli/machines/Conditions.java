@@ -17,7 +17,14 @@ import kestrel.protocol.funds.RequestRun;
  * @param storedBytes what each request adds to its session's store, as a FIX request adds 74
  */
 record Conditions(
-        String api, int rate, int run, int sessions, int uncommitted, boolean isInSnapshot, boolean hasSpareThread, int storedBytes) {
+        String api,
+        int rate,
+        int run,
+        int sessions,
+        int uncommitted,
+        boolean isInSnapshot,
+        boolean hasSpareThread,
+        int storedBytes) {
     static Conditions parse(String text) {
         List<String> parts = List.of(text.split(":", -1));
         Map<String, Integer> values = new HashMap<>(Map.of(
@@ -31,7 +38,10 @@ record Conditions(
                 4,
                 "snapshot",
                 0,
-                "spare", 0, "stored", 0));
+                "spare",
+                0,
+                "stored",
+                0));
         for (String part : parts.subList(1, parts.size())) {
             String[] sides = part.split("=", -1);
             if (sides.length != 2 || values.replace(sides[0], Integer.parseInt(sides[1])) == null) {
@@ -46,6 +56,6 @@ record Conditions(
                 values.getOrDefault("uncommitted", 0),
                 values.getOrDefault("snapshot", 0) != 0,
                 values.getOrDefault("spare", 0) != 0,
- values.getOrDefault("stored", 0));
+                values.getOrDefault("stored", 0));
     }
 }

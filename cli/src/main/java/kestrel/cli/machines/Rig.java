@@ -145,10 +145,21 @@ public final class Rig implements IntFunction<long[]>, Supplier<String> {
 
     /** What the session stores for the requests since its last block. Funds never reads it, so zeros will do. */
     private Encoder nextBlock(Session session) {
-        int length = (int) (session.number - session.storedUpTo) * conditions.storedBytes() & -SessionStoreCall.ALIGNMENT;
+        int length =
+                (int) (session.number - session.storedUpTo) * conditions.storedBytes() & -SessionStoreCall.ALIGNMENT;
         session.storeStart += session.storeEnd - session.storeStart >= 2 * TRIMMED_BYTES ? TRIMMED_BYTES : 0;
         Encoder message = Envelope.write(session.id, KEY, new Encoder());
-        new SessionStoreCall.Append(session.number + 2, session.id, STORE_WRITER, session.storeEnd, true, session.storeStart, false, 0, Decoder.of(new byte[length])).write(message);
+        new SessionStoreCall.Append(
+                        session.number + 2,
+                        session.id,
+                        STORE_WRITER,
+                        session.storeEnd,
+                        true,
+                        session.storeStart,
+                        false,
+                        0,
+                        Decoder.of(new byte[length]))
+                .write(message);
         session.storedUpTo = session.number;
         session.storeEnd += length;
         return message;

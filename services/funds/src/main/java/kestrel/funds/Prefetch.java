@@ -33,7 +33,8 @@ public final class Prefetch {
     private final Lookahead stakes;
     private final Lookahead finishedOrders;
 
-    // Whether the group has named requests or tracked orders, and whether it has new named orders, and whether it decides requests.
+    // Whether the group has named requests or tracked orders, and whether it has new named orders, and whether it
+    // decides requests.
     private boolean hasNames;
     private boolean hasNamedOrders;
     private boolean decides;

@@ -43,6 +43,9 @@ public final class StampLog implements Agent, Source, StoreOwner<StampLog.Statel
     /** A service of this name is archived as funds is. */
     static final String FUNDS = "funds-0";
 
+    /** A service of this name keeps megabytes in memory, and serves its consumers only in a turn that has had input. */
+    public static final String BUSY = "busy";
+
     private static final int HEAVY_RECORDS = 150_000;
     private static final int HEAVY_FIELDS = 8;
 
@@ -101,7 +104,7 @@ public final class StampLog implements Agent, Source, StoreOwner<StampLog.Statel
         store = new Store<>(
                 host,
                 service,
-                new LogOptions(512, 512, 0),
+                service.equals(BUSY) ? new LogOptions(16 << 20, 64 << 20, 0) : new LogOptions(512, 512, 0),
                 service.equals(GRACED) ? 30_000_000_000L : 0,
                 archive,
                 this);
@@ -143,6 +146,7 @@ public final class StampLog implements Agent, Source, StoreOwner<StampLog.Statel
 
     @Override
     public long step(long nowNanos) {
+        boolean serves = !unwritten.isEmpty() || !store.service().equals(BUSY);
         while (log != null && !unwritten.isEmpty()) {
             lastStamp = unwritten.remove();
             log.append(
@@ -155,7 +159,7 @@ public final class StampLog implements Agent, Source, StoreOwner<StampLog.Statel
         if (store.archiver != null) {
             host.watchArchive(nowNanos);
         }
-        return LongStream.of(store.step(nowNanos), host.serve(nowNanos), host.snapshot(nowNanos), mesh.step(nowNanos))
+        return LongStream.of(store.step(nowNanos), serves ? host.serve(nowNanos) : IDLE, host.snapshot(nowNanos), mesh.step(nowNanos))
                 .reduce(IDLE, Math::min);
     }
 

@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -22,7 +23,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Serves a process's logs to their consumers, live and in replay. */
 public final class StreamServer implements Agent {
-    private static final int ENTRIES_PER_SEND = 1024;
     private static final long LONGEST_REST_NANOS = 5_000_000;
 
     private final Host host;
@@ -31,6 +31,9 @@ public final class StreamServer implements Agent {
     private final Map<Link, Map<Integer, Subscription>> bySlot = new HashMap<>();
     private final List<Subscription> prompt = new ArrayList<>();
     private final List<Subscription> others = new ArrayList<>();
+    /** Of those that are still behind in this turn, the furthest along of each interest. */
+    private final Map<Subscription.Interest, Subscription> behind = new LinkedHashMap<>();
+
     private long replays;
     /** Of those met in this turn that want a replay, the one that has waited longest. */
     private @Nullable Subscription nextReplay;
@@ -68,6 +71,10 @@ public final class StreamServer implements Agent {
         long deadline = serve(prompt, nowNanos);
         host.mesh().flush();
         deadline = Math.min(deadline, Math.min(serve(others, nowNanos), replayNext(nowNanos)));
+        if (!behind.isEmpty()) {
+            behind.values().forEach(subscription -> subscription.keepUp(nowNanos));
+            behind.clear();
+        }
         if (anyEnded) {
             anyEnded = false;
             prompt.removeIf(Subscription::isEnded);
@@ -82,20 +89,28 @@ public final class StreamServer implements Agent {
         long deadline = IDLE;
         for (int i = 0; i < subscriptions.size(); i++) {
             Subscription subscription = subscriptions.get(i);
-            if (subscription.wantsReplay(nowNanos)) {
+            long before = subscription.position();
+            boolean isBehind = subscription.wantsReplay(nowNanos);
+            if (isBehind) {
                 if (nextReplay == null || subscription.lastReplay < nextReplay.lastReplay) {
                     nextReplay = subscription;
                 }
                 deadline = Math.min(deadline, Math.max(nowNanos, replayAt));
             } else {
-                deadline = Math.min(deadline, subscription.serve(nowNanos, ENTRIES_PER_SEND));
+                long due = subscription.serve(nowNanos);
+                isBehind = due <= nowNanos;
+                deadline = Math.min(deadline, due);
+            }
+            subscription.reckon(isBehind, before, nowNanos);
+            if (isBehind) {
+                behind.merge(subscription.interest, subscription, (a, b) -> b.position() > a.position() ? b : a);
             }
             anyEnded |= subscription.isEnded();
         }
         return deadline;
     }
 
-    /** Replays take turns, one a turn, so a storm of them holds up live consumers little and still sends full messages. */
+    /** Beyond their {@link Arrears}, replays take turns, one a turn. So a storm of them holds up live consumers little, and still sends full messages. */
     private long replayNext(long nowNanos) {
         Subscription next = nextReplay;
         nextReplay = null;
@@ -108,11 +123,11 @@ public final class StreamServer implements Agent {
 
     private long replay(Subscription subscription, long nowNanos) {
         if (!subscription.isSearch() || awaited.isEmpty()) {
-            return subscription.serve(nowNanos, ENTRIES_PER_SEND);
+            return subscription.serve(nowNanos);
         }
         // A thread that never sleeps loses its claim to go first, and on a full host takes turns with all others.
         long startNanos = host.platform().nanos();
-        long due = subscription.serve(nowNanos, ENTRIES_PER_SEND);
+        long due = subscription.serve(nowNanos);
         long endNanos = host.platform().nanos();
         replayAt = endNanos + Math.min(endNanos - startNanos, LONGEST_REST_NANOS);
         return due;

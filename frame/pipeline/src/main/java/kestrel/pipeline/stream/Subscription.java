@@ -23,6 +23,10 @@ final class Subscription {
     static final int BUSY = 2;
     private static final int MESSAGE_BYTES = 64 * 1024;
     private static final int SEARCHED_BYTES = 32 * 1024;
+    private static final int MESSAGE_ENTRIES = 1024;
+    /** A whole window of full messages. */
+    private static final int MOST_MESSAGES_IN_TURN = 8;
+
     private static final int REPLAY_BYTES = 1 << 20;
     /** The socket's own buffer holds what is on its way. A paused consumer's queue is written in one go when it returns. */
     private static final int LINK_BACKLOG_BYTES = 256 * 1024;
@@ -34,6 +38,10 @@ final class Subscription {
         }
     }
 
+    /** What one consumer takes of one log. A gateway has many subscriptions to it while its clients resume. */
+    record Interest(Link link, String service, int lane) {}
+
+    final Interest interest;
     private final Host host;
     private final Scratch scratch;
     private final Link link;
@@ -45,6 +53,7 @@ final class Subscription {
     private final boolean active;
     private final SendPacer entryGate;
     private final SendPacer progressGate;
+    private final Arrears arrears;
 
     /** The server's count of replays when this one last had its turn. */
     long lastReplay;
@@ -94,6 +103,7 @@ final class Subscription {
         this.log = log;
         serial = terms.serial();
         spec = terms.spec();
+        interest = new Interest(link, spec.service(), spec.lane());
         grantedBytes = terms.window();
         active = grantedBytes > 0;
         entryGate = link.gate(spec.paceNanos());
@@ -101,6 +111,7 @@ final class Subscription {
         Cursor from = terms.from() == null ? new Cursor(log.end(), log.endChain()) : terms.from();
         position = from.position();
         chain = from.chain();
+        arrears = new Arrears(spec.lane(), source.visible());
         unproven = terms.unproven();
         if (!unproven) {
             source.onConsumerAt(position);
@@ -148,6 +159,28 @@ final class Subscription {
         return nowNanos < heldUntil;
     }
 
+    long position() {
+        return position;
+    }
+
+    /** Call it once in each turn. */
+    void reckon(boolean isBehind, long positionBeforeTurn, long nowNanos) {
+        if (isBehind && source.isLive()) {
+            arrears.onBehind(positionBeforeTurn, source.visible(), nowNanos);
+        } else if (active) {
+            arrears.onNothingToSend(source.visible());
+        }
+    }
+
+    /** Sends what its {@link Arrears} still ask for in this turn, as far as the consumer, the link and the disk allow. */
+    void keepUp(long nowNanos) {
+        long goal = arrears.goal(position);
+        boolean hasMore = true;
+        for (int left = MOST_MESSAGES_IN_TURN; left > 0 && hasMore && position < goal; left--) {
+            hasMore = serve(nowNanos, MESSAGE_ENTRIES, goal) <= nowNanos;
+        }
+    }
+
     /** Whether it is far behind, and could be sent entries now. */
     boolean wantsReplay(long nowNanos) {
         return active
@@ -176,8 +209,12 @@ final class Subscription {
         releaseBlock();
     }
 
-    /** Looks at up to {@code maxEntries}, sends what is due, and returns when it next has something to do. */
-    long serve(long nowNanos, int maxEntries) {
+    /** Sends one message, if any is due, and returns when it next has something to do. */
+    long serve(long nowNanos) {
+        return serve(nowNanos, isAtOldEntry ? scratch.pieces().limit(MESSAGE_ENTRIES, nowNanos) : MESSAGE_ENTRIES, Long.MAX_VALUE);
+    }
+
+    private long serve(long nowNanos, int maxEntries, long until) {
         if (isHeld(nowNanos)) {
             return heldUntil;
         }
@@ -195,7 +232,7 @@ final class Subscription {
                 deadline = nowNanos + 1_000_000;
             } else if (fromDisk != null || entryGate.isOpen(nowNanos)) {
                 // A replay is not paced, or it would wait after each read for the gate that its own progress had shut.
-                collect(visible, isAtOldEntry ? scratch.pieces().limit(maxEntries, nowNanos) : maxEntries, entries);
+                collect(visible, maxEntries, until, entries);
                 deadline = position < visible && !reading && !ended ? nowNanos : deadline;
             } else {
                 deadline = entryGate.opensAt();
@@ -217,6 +254,10 @@ final class Subscription {
                 }
             }
             send(entries);
+            // Otherwise the first logs in a turn could fill the link, and always keep the last ones waiting.
+            if (link.unsentBytes() > LINK_BACKLOG_BYTES) {
+                host.mesh().flush();
+            }
         } else if (progressUnsent
                 || toldTip != visible
                 || toldTipWatermark != source.watermark()
@@ -233,7 +274,7 @@ final class Subscription {
         return deadline;
     }
 
-    private void collect(long visible, int maxEntries, Encoder entries) {
+    private void collect(long visible, int maxEntries, long until, Encoder entries) {
         Block block = fromDisk != null && fromDisk.block.holds(position) ? fromDisk.block : log.cached(position);
         if (block == null) {
             readFromDisk();
@@ -248,7 +289,7 @@ final class Subscription {
         Entry entry = scratch.entry();
         long oldStamp = source.watermark() - Stamp.at(StreamSpec.FAR_BEHIND_NANOS / 1000);
         // Old entries are decoded for their trades, and would hold up the process long before they filled a message.
-        long stop = isSearch() ? Math.min(visible, position + SEARCHED_BYTES) : visible;
+        long stop = Math.min(until, isSearch() ? Math.min(visible, position + SEARCHED_BYTES) : visible);
         for (int left = maxEntries; left > 0 && position < stop && entries.size() < MESSAGE_BYTES; left--) {
             // A block holds little for one lane, and a replay would wait a whole round of turns for the next.
             block = block.holds(position) ? block : log.cached(position);

@@ -15,11 +15,20 @@ final class AbsenceWatch {
     private final long account;
     private final Set<Long> sentInAbsence = new HashSet<>();
     private boolean isAway = true;
+    private boolean hearsOrderLog;
     private long firedMicros = Long.MAX_VALUE;
 
     /** From the start of the absence, for an account whose only session is under cancel on disconnect. */
     AbsenceWatch(long account) {
         this.account = account;
+    }
+
+    /**
+     * Such a partition tells the client of the firing while it is still away. What the program sends after that waits in the client
+     * until its timer runs again, so it was never in flight.
+     */
+    void letPartitionHearOrderLog() {
+        hearsOrderLog = true;
     }
 
     void onReturn() {
@@ -28,7 +37,8 @@ final class AbsenceWatch {
 
     void sent(Request request) {
         if (request.account == account) {
-            var _ = isAway ? sentInAbsence.add(request.clientOrderId) : sentInAbsence.remove(request.clientOrderId);
+            boolean isInFlight = isAway && !(hearsOrderLog && firedMicros != Long.MAX_VALUE);
+            var _ = isInFlight ? sentInAbsence.add(request.clientOrderId) : sentInAbsence.remove(request.clientOrderId);
         }
     }
 

@@ -105,7 +105,10 @@ final class TimerDrill {
             case 2 -> members.stream().filter(member -> !member.leads()).forEach(member -> member.host.pause(outage));
             case 3 -> new NetworkFaults(world).cutBothWays(hostsOf(members), orderLog, outage);
             // Its leader still hears the order log, and so goes on accepting orders until the timer fires.
-            default -> new NetworkFaults(world).cut(hostsOf(members), orderLog, outage);
+            default -> {
+                new NetworkFaults(world).cut(hostsOf(members), orderLog, outage);
+                watch.letPartitionHearOrderLog();
+            }
         }
         world.runFor(outage.minusNanos(1));
         watch.onReturn();

@@ -159,7 +159,11 @@ public final class StampLog implements Agent, Source, StoreOwner<StampLog.Statel
         if (store.archiver != null) {
             host.watchArchive(nowNanos);
         }
-        return LongStream.of(store.step(nowNanos), serves ? host.serve(nowNanos) : IDLE, host.snapshot(nowNanos), mesh.step(nowNanos))
+        return LongStream.of(
+                        store.step(nowNanos),
+                        serves ? host.serve(nowNanos) : IDLE,
+                        host.snapshot(nowNanos),
+                        mesh.step(nowNanos))
                 .reduce(IDLE, Math::min);
     }
 

@@ -33,7 +33,8 @@ final class Arrears {
     /** Call it once in each turn in which the consumer is behind and can be sent more, with its position before that turn. */
     void onBehind(long position, long end, long nowNanos) {
         long grown = Math.max(0, end - seenEnd) * (lane == StreamSpec.TRADES ? SEARCH_GAIN : GAIN);
-        long waited = lane != StreamSpec.WHOLE || behindAtNanos == NEVER ? 0 : (nowNanos - behindAtNanos) / NANOS_PER_BYTE;
+        long waited =
+                lane != StreamSpec.WHOLE || behindAtNanos == NEVER ? 0 : (nowNanos - behindAtNanos) / NANOS_PER_BYTE;
         // What earlier turns left owing is not saved up, or it would come in a burst.
         goal = Math.min(end, Math.clamp(goal, position, position + LEAST_BYTES) + grown + waited);
         seenEnd = end;

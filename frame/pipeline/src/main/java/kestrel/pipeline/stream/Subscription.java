@@ -211,7 +211,10 @@ final class Subscription {
 
     /** Sends one message, if any is due, and returns when it next has something to do. */
     long serve(long nowNanos) {
-        return serve(nowNanos, isAtOldEntry ? scratch.pieces().limit(MESSAGE_ENTRIES, nowNanos) : MESSAGE_ENTRIES, Long.MAX_VALUE);
+        return serve(
+                nowNanos,
+                isAtOldEntry ? scratch.pieces().limit(MESSAGE_ENTRIES, nowNanos) : MESSAGE_ENTRIES,
+                Long.MAX_VALUE);
     }
 
     private long serve(long nowNanos, int maxEntries, long until) {

@@ -44,7 +44,12 @@ final class Chain {
         }
     }
 
+    private static final int LINE_BYTES = 64;
+
     private final boolean isInSnapshot;
+    /** What other threads would use between batches. */
+    private final byte[] othersMemory;
+
     private final Leader pilot;
     private final Leader leader;
     private final FundsMachine follower = new FundsMachine(new Memory(), 0);
@@ -67,6 +72,7 @@ final class Chain {
 
     Chain(Venue venue, Conditions conditions) {
         isInSnapshot = conditions.isInSnapshot();
+        othersMemory = new byte[conditions.evictedKib() << 10];
         int shardCount = venue.listing().shards();
         pilot = new Leader(venue, conditions.uncommitted());
         leader = new Leader(venue, conditions.uncommitted());
@@ -120,15 +126,17 @@ final class Chain {
         }
         lapNanos = System.nanoTime();
         for (Step step : steps) {
+            evictCaches();
             leader.decide(step.messages, step.nowNanos);
             lap(Stage.DECIDING);
             leader.feed(step.effects);
             lap(Stage.FEEDBACK);
         }
         for (Step step : steps) {
+            evictCaches();
             follower.apply(step.stamp, step);
+            lap(Stage.FOLLOWER);
         }
-        lap(Stage.FOLLOWER);
         steps.clear();
         long[] spent = spentNanos;
         spentNanos = new long[spent.length];
@@ -186,6 +194,16 @@ final class Chain {
             }
         }
         return reducer.finish();
+    }
+
+    /** Takes no stage's time. */
+    private void evictCaches() {
+        if (othersMemory.length > 0) {
+            for (int at = 0; at < othersMemory.length; at += LINE_BYTES) {
+                othersMemory[at]++;
+            }
+            lapNanos = System.nanoTime();
+        }
     }
 
     private void lap(Stage stage) {

@@ -15,6 +15,7 @@ import kestrel.protocol.funds.RequestRun;
  * @param uncommitted how many batches could be undone
  * @param isInSnapshot whether a snapshot has just begun in every turn, and so has yet to sweep any row
  * @param storedBytes what each request adds to its session's store, as a FIX request adds 74
+ * @param evictedKib how much other memory passes through the core's caches between batches, as on a host of few cores
  */
 record Conditions(
         String api,
@@ -24,24 +25,13 @@ record Conditions(
         int uncommitted,
         boolean isInSnapshot,
         boolean hasSpareThread,
-        int storedBytes) {
+        int storedBytes,
+        int evictedKib) {
     static Conditions parse(String text) {
         List<String> parts = List.of(text.split(":", -1));
-        Map<String, Integer> values = new HashMap<>(Map.of(
-                "rate",
-                300_000,
-                "run",
-                RequestRun.MAX_REQUESTS,
-                "sessions",
-                4,
-                "uncommitted",
-                4,
-                "snapshot",
-                0,
-                "spare",
-                0,
-                "stored",
-                0));
+        Map<String, Integer> values = new HashMap<>(
+                Map.of("rate", 300_000, "run", RequestRun.MAX_REQUESTS, "sessions", 4, "uncommitted", 4));
+        List.of("snapshot", "spare", "stored", "evicted").forEach(name -> values.put(name, 0));
         for (String part : parts.subList(1, parts.size())) {
             String[] sides = part.split("=", -1);
             if (sides.length != 2 || values.replace(sides[0], Integer.parseInt(sides[1])) == null) {
@@ -56,6 +46,7 @@ record Conditions(
                 values.getOrDefault("uncommitted", 0),
                 values.getOrDefault("snapshot", 0) != 0,
                 values.getOrDefault("spare", 0) != 0,
-                values.getOrDefault("stored", 0));
+                values.getOrDefault("stored", 0),
+                values.getOrDefault("evicted", 0));
     }
 }

@@ -68,6 +68,18 @@ public final class Prefetch {
         fetched = loaded;
     }
 
+    /** The terms of their pairs. Between two batches, other threads on the core push most of them out of its cache. */
+    public void fetchPairs(Request[] requests, int count) {
+        long loaded = 0;
+        for (int i = 0; i < count; i++) {
+            if (state.isListed(requests[i].pair)) {
+                Pair pair = state.pair(requests[i].pair);
+                loaded += pair.id() + pair.protection().maxLots();
+            }
+        }
+        fetched = loaded;
+    }
+
     /** What deciding the request needs. It need not be valid. Returns a number for {@link #likelySubject}. */
     public int decision(Request request) {
         newOrders.addKey(request.account, request.clientOrderId);
@@ -181,14 +193,18 @@ public final class Prefetch {
 
     public void fetch() {
         int ordersBySlot = orders.slotCount();
+        // Loads that depend on no others go first, so that they are on their way together.
+        if (hasNames) {
+            state.receipts.startFetch();
+        }
         orders.fetchBuckets();
+        payers.fetchBuckets();
         newOrders.fetchBuckets();
         newRows.addFreeSlots(payerCount);
         newRows.fetchRecords();
         if (hasNamedOrders) {
             state.tracked.fetchForNew(newRows);
         }
-        payers.fetchBuckets();
         orders.fetchRecords();
         payers.fetchRecords();
         balances.addSlotsNamedBy(orders);

@@ -155,8 +155,12 @@ final class ReceiptRing {
         }
     }
 
-    void fetch() {
+    void startFetch() {
+        index.startFetch();
         fetchPending();
+    }
+
+    void fetch() {
         index.fetch();
     }
 

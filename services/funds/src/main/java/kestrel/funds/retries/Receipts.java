@@ -104,6 +104,11 @@ public final class Receipts {
         ring.expectPending(account, id);
     }
 
+    /** Lets the first loads of the next {@link #fetch} overlap with others. More may be expected in between. */
+    public void startFetch() {
+        ring.startFetch();
+    }
+
     /** Pulls what is expected into the processor's cache. */
     public void fetch(boolean forDecisions) {
         ring.fetch();

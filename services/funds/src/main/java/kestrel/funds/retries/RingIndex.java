@@ -41,6 +41,7 @@ final class RingIndex {
     private final long[] fetched = new long[expected.length];
     private final long[] displaced = new long[SEGMENT_BUCKETS * ENTRIES];
     private int expectedCount;
+    private int startedCount;
     private int segments = 1;
     private int highBit = 1;
 
@@ -140,9 +141,15 @@ final class RingIndex {
     }
 
     /** Pulls the expected buckets into the processor's cache, so that the misses overlap. */
+    void startFetch() {
+        System.arraycopy(expected, startedCount, fetched, 0, expectedCount - startedCount);
+        touched += buckets.fetch(fetched, expectedCount - startedCount);
+        startedCount = expectedCount;
+    }
+
+    /** The same for those that have been expected since, and then for the buckets that any of them lead to. */
     void fetch() {
-        System.arraycopy(expected, 0, fetched, 0, expectedCount);
-        touched += buckets.fetch(fetched, expectedCount);
+        startFetch();
         // Up to a fifth are full, and lead to the next.
         int full = 0;
         for (int i = 0; i < expectedCount; i++) {
@@ -151,6 +158,7 @@ final class RingIndex {
         }
         touched += buckets.fetch(fetched, full);
         expectedCount = 0;
+        startedCount = 0;
     }
 
     /** Nearly every entry keeps its bucket's number within the segment. Those that had overflowed are added again, and then seldom do. */

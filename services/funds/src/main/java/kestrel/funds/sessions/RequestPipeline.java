@@ -102,17 +102,17 @@ final class RequestPipeline implements Stages.Work<RequestGroup> {
     @Override
     public boolean fill(RequestGroup group) {
         Decoder message = place.message;
-        group.hasNamed = false;
         int parts = 0;
         int count = 0;
         do {
             Run run = message.hasRemaining() ? runs.get(place.startedRuns - 1) : startRun();
-            count = decode(run.sender, group, count);
+            count = decode(group, count);
             group.runs[parts] = run;
             group.ends[parts++] = count;
         } while (!message.hasRemaining() && place.startedRuns < runCount && parts < RequestGroup.CAPACITY);
         group.partCount = parts;
         group.requestCount = count;
+        screen(group);
         return message.hasRemaining() || place.startedRuns < runCount;
     }
 
@@ -120,10 +120,13 @@ final class RequestPipeline implements Stages.Work<RequestGroup> {
     public void use(RequestGroup group, boolean isStaged) {
         if (isStaged) {
             group.takeOver();
-            slices.deferTo(group.accepted);
         }
+        slices.deferTo(group.accepted);
         decider.accept(group);
         slices.deferTo(null);
+        if (!isStaged) {
+            finish(group);
+        }
     }
 
     @Override
@@ -142,16 +145,25 @@ final class RequestPipeline implements Stages.Work<RequestGroup> {
     }
 
     /** Adds as much of the message as fits, and returns how many requests the group then has. */
-    private int decode(Envelope sender, RequestGroup group, int first) {
+    private int decode(RequestGroup group, int first) {
         int next = first;
-        boolean hasNamed = false;
-        for (; next < RequestGroup.CAPACITY && place.reader.next(place.message, group.requests[next]); next++) {
-            Request request = group.requests[next];
-            group.isSound[next] = screening.passes(sender, request);
-            group.prefetched[next] = group.prefetch.decision(request);
-            hasNamed |= request.once();
+        while (next < RequestGroup.CAPACITY && place.reader.next(place.message, group.requests[next])) {
+            next++;
         }
-        group.hasNamed |= hasNamed;
         return next;
+    }
+
+    private void screen(RequestGroup group) {
+        group.prefetch.fetchPairs(group.requests, group.requestCount);
+        boolean hasNamed = false;
+        for (int part = 0, i = 0; part < group.partCount; part++) {
+            for (Envelope sender = group.runs[part].sender; i < group.ends[part]; i++) {
+                Request request = group.requests[i];
+                group.isSound[i] = screening.passes(sender, request);
+                group.prefetched[i] = group.prefetch.decision(request);
+                hasNamed |= request.once();
+            }
+        }
+        group.hasNamed = hasNamed;
     }
 }

@@ -42,6 +42,16 @@ public final class LongArray extends Rows {
         setWords(start, values, count);
     }
 
+    /** The same, for at least one field, if all of them are still zeros. The caller must know that, since it is not checked. */
+    public void setOverZeros(int row, int firstField, long[] values, int count) {
+        Invariant.check(firstField >= 0 && count > 0 && count <= width - firstField, "the fields lie within their row");
+        long start = addressToEdit(row) + (long) firstField * Long.BYTES;
+        if (undoLog != null) {
+            undoLog.saveZeros(start, count);
+        }
+        putWords(start, values, count);
+    }
+
     /** Adds with an overflow check, and returns the sum. */
     public long add(int row, int field, long delta) {
         return addToWord(addressToEdit(row) + offset(field), delta);

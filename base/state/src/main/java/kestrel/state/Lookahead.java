@@ -111,6 +111,13 @@ public final class Lookahead {
         sum += table.fetchCaptureMarks(slots, slotCount);
     }
 
+    /** Follows {@link #fetchRecords}, which loads only three cache lines of a wide record. Loads the others. */
+    public void fetchWholeRecords() {
+        for (long beyond = 2 * LINE_BYTES; beyond < table.rowBytes; beyond += LINE_BYTES) {
+            sum += touch(addresses, slotCount, beyond);
+        }
+    }
+
     /** Follows {@link #fetchRecords}. Loads, from an array that has a row for each slot, those of the keys. */
     public void fetchRowsOfKeys(LongArray bySlot) {
         for (int i = firstOfKeys; i < slotCount; i++) {

@@ -139,6 +139,11 @@ abstract sealed class Rows permits LongArray, RecordTable {
         if (recording != null) {
             recording.saveWords(address, count);
         }
+        putWords(address, values, count);
+    }
+
+    /** The undo log does not hear of it. */
+    final void putWords(long address, long[] values, int count) {
         for (int i = 0; i < count; i++) {
             putLong(address + (long) i * Long.BYTES, values[i]);
         }

@@ -28,6 +28,7 @@ import org.agrona.collections.LongArrayList;
  * TABLE         | which table    | that table's   see {@link RecordTable#undo}
  * ACTION        |                |                the two arguments for the last of {@link #actions}
  * GAP           |                | bytes          the unused end of a block
+ * GAP           | a count        | an address     none: so many words there were zeros
  * </pre>
  */
 public final class UndoLog {
@@ -213,6 +214,11 @@ public final class UndoLog {
         putLong(at + bytes, (long) count << Handles.ADDRESS_BITS | address);
     }
 
+    /** As {@link #saveWords}, for at least one word, if all are zeros. They are not read, so nothing waits for their cache line. */
+    void saveZeros(long address, int count) {
+        putLong(take(Long.BYTES), (long) GAP << KIND_SHIFT | (long) count << Handles.ADDRESS_BITS | address);
+    }
+
     /** Adds a record that the table undoes itself. */
     void addForTable(int table, long subject) {
         putLong(take(Long.BYTES), describe(table, subject));
@@ -317,7 +323,12 @@ public final class UndoLog {
                 actions.removeLast().putBack(getLong(last - 2 * Long.BYTES), getLong(last - Long.BYTES));
                 yield 2 * Long.BYTES;
             }
-            default -> subject;
+            default -> {
+                for (int i = 0; i < argument; i++) {
+                    putLong(subject + (long) i * Long.BYTES, 0);
+                }
+                yield argument == 0 ? subject : 0;
+            }
         };
     }
 

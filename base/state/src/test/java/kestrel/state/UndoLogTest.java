@@ -26,6 +26,8 @@ class UndoLogTest {
         final List<Long> outside = new ArrayList<>();
         final OpenRows busy = memory.keepOpen(arrays.get(1));
         final LongArray keySums = memory.newArray();
+        /** The first row's first field counts the others, each of which is written once. */
+        final LongArray appended = memory.newArray(16);
 
         Machine() {
             tables.forEach(table -> table.onUndo((slot, sign) -> count(table, slot, sign)));
@@ -42,6 +44,8 @@ class UndoLogTest {
                 array.add(row, random.nextInt(array.width), random.nextInt());
                 LongArray.setField(array.edit(row), random.nextInt(array.width), random.nextInt());
             }
+            long[] words = random.longs(8).toArray();
+            appended.setOverZeros((int) appended.add(0, 1), random.nextInt(9), words, random.nextInt(1, 9));
             memory.onUndo(outside::removeLast);
             outside.add(seed);
         }
@@ -57,12 +61,17 @@ class UndoLogTest {
             int slot = table.findOrInsert(random.nextInt(KEYS), 0);
             count(table, slot, table.size() - size);
             int field = random.nextInt(table.width - 3);
-            switch (random.nextInt(5)) {
+            switch (random.nextInt(6)) {
                 case 0 -> {
                     count(table, slot, -1);
                     table.remove(slot);
                 }
                 case 3 -> RecordTable.setField(table.editFields(slot, field / 2, field), field, random.nextInt());
+                case 4 -> {
+                    byte[] words = new byte[table.width * Long.BYTES];
+                    random.nextBytes(words);
+                    table.setFields(slot, field / 2, field - field / 2 + 1, words, 1);
+                }
                 case 1 -> table.set(slot, field, random.nextInt());
                 case 2 -> RecordTable.setField(table.edit(slot), field, random.nextInt());
                 default -> table.add(slot, field, 1);

@@ -26,6 +26,9 @@ public final class SessionStores {
     /** Of all session stores. No limit counts these blocks, and a session that has fallen quiet is slow to free its own. */
     private static final int MOST_UNFREED = (64 << 20) / BLOCK_BYTES;
 
+    /** So many stay in the processor's first cache. */
+    private static final int FETCHED_BLOCKS = 32;
+
     private static final int WRITER = 0;
     private static final int GENERATION = 1;
     private static final int START = 2;
@@ -156,7 +159,7 @@ public final class SessionStores {
     /** Does not consume {@code bytes}. */
     public void append(int sessionStore, Decoder bytes) {
         long position = end(sessionStore);
-        prefetch(sessionStore, position / BLOCK_BYTES, Math.ceilDiv(position + bytes.remaining(), BLOCK_BYTES));
+        prefetchForAppend(sessionStore, position, bytes.remaining());
         for (int from = bytes.offset(), limit = from + bytes.remaining(); from < limit; ) {
             int words = Math.min(BLOCK_WORDS - wordOf(position), Math.ceilDiv(limit - from, Long.BYTES));
             int block = blocks.findOrInsert(sessionStore, position / BLOCK_BYTES);
@@ -170,7 +173,7 @@ public final class SessionStores {
     public void seal(int sessionStore, long start) {
         long added = Math.ceilDiv(end(sessionStore) - sealed(sessionStore), BLOCK_BYTES);
         sessionStores.set(sessionStore, SEALED, end(sessionStore));
-        freeTrimmed(sessionStore, Math.max(LEAST_FREED_PER_SEAL, 2 * added));
+        freeTrimmed(sessionStore, freedWith(added));
         if (start <= start(sessionStore)) {
             return;
         }
@@ -188,10 +191,18 @@ public final class SessionStores {
         sessionStores.set(sessionStore, START, start);
     }
 
+    private static long freedWith(long addedBlocks) {
+        return Math.max(LEAST_FREED_PER_SEAL, 2 * addedBlocks);
+    }
+
+    private long firstUnfreed(int sessionStore) {
+        return start(sessionStore) / BLOCK_BYTES - unfreed.get(sessionStore);
+    }
+
     private void freeTrimmed(int sessionStore, long mostBlocks) {
         long count = Math.min(mostBlocks, unfreed.get(sessionStore));
         if (count > 0) {
-            long first = start(sessionStore) / BLOCK_BYTES - unfreed.get(sessionStore);
+            long first = firstUnfreed(sessionStore);
             unfreed.add(sessionStore, -count);
             unfreed.add(NONE, -count);
             removeBlocks(sessionStore, first, first + count);
@@ -224,19 +235,33 @@ public final class SessionStores {
 
     private void removeBlocks(int sessionStore, long first, long limit) {
         for (long number = first; number < limit; number++) {
-            if ((number - first) % Lookahead.GROUP == 0) {
-                prefetch(sessionStore, number, limit);
+            if ((number - first) % FETCHED_BLOCKS == 0 && limit - first > FETCHED_BLOCKS) {
+                expect(sessionStore, number, limit);
+                fetch();
             }
             blocks.remove(blocks.find(sessionStore, number));
         }
     }
 
-    private void prefetch(int sessionStore, long first, long limit) {
-        for (long number = first; number < Math.min(limit, first + Lookahead.GROUP); number++) {
+    /** With the blocks that its seal will free, so that one wait for memory serves both. */
+    private void prefetchForAppend(int sessionStore, long position, int length) {
+        expect(sessionStore, position / BLOCK_BYTES, Math.ceilDiv(position + length, BLOCK_BYTES));
+        long freed = Math.min(unfreed.get(sessionStore), freedWith(Math.ceilDiv(length, BLOCK_BYTES)));
+        expect(sessionStore, firstUnfreed(sessionStore), firstUnfreed(sessionStore) + freed);
+        lookahead.addFreeSlots(Math.min(FETCHED_BLOCKS, Math.ceilDiv(length, BLOCK_BYTES)));
+        fetch();
+    }
+
+    private void expect(int sessionStore, long first, long limit) {
+        for (long number = first; number < Math.min(limit, first + FETCHED_BLOCKS); number++) {
             lookahead.addKey(sessionStore, number);
         }
+    }
+
+    private void fetch() {
         lookahead.fetchBuckets();
         lookahead.fetchRecords();
+        lookahead.fetchWholeRecords();
         lookahead.clear();
     }
 

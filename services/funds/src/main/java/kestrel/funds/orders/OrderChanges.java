@@ -131,7 +131,7 @@ public final class OrderChanges {
                 price,
                 total,
                 filled,
-                state.conditions.of(order).waits()
+                state.conditions.waits(order)
                         ? state.conditions.of(order).trigger()
                         : state.tracked.filledValue(order));
     }

@@ -44,7 +44,6 @@ public final class ForgottenIds implements Consumer<Receipt> {
 
     private final long[] accounts = new long[Lookahead.GROUP];
     private final long[] ids = new long[Lookahead.GROUP];
-    private final int[] slots = new int[Lookahead.GROUP];
     private int count;
 
     ForgottenIds(Memory memory, Balances balances, Rules rules) {
@@ -103,12 +102,10 @@ public final class ForgottenIds implements Consumer<Receipt> {
     public void flush() {
         lookahead.fetchBuckets();
         lookahead.fetchRecords();
+        lookahead.fetchRowsOfKeys(highest);
         lookahead.clear();
         for (int i = 0; i < count; i++) {
-            slots[i] = balances.findAccount(accounts[i]);
-        }
-        for (int i = 0; i < count; i++) {
-            raise(slots[i], accounts[i], ids[i]);
+            raise(accounts[i], ids[i]);
         }
         count = 0;
     }

@@ -227,7 +227,7 @@ final class ReceiptRing {
         if (openFrame == 0 || openWords + words > PAGE_WORDS) {
             openPage();
         }
-        frames.set(openFrame, openWords, row, words);
+        frames.setOverZeros(openFrame, openWords, row, words);
         enter(receipt, endPlace - PAGE_WORDS + openWords);
         openWords += words;
         openReceipts++;
@@ -268,6 +268,7 @@ final class ReceiptRing {
     int dropOldestPage(ForgottenIds forgotten, LongPredicate isOwn) {
         Invariant.check(startPlace < undatedPlace, "only a page that has a date is dropped");
         int frame = frameOf(startPlace);
+        fetchPage(frame);
         int count = 0;
         int at = 0;
         for (long head; (head = headAt(frame, at)) != 0; at += ReceiptRow.words(head), count++) {
@@ -302,15 +303,22 @@ final class ReceiptRing {
             openFrame = (int) counters.add(FRAMES, 1);
         } else {
             counters.set(FREE_FRAME, frames.get(openFrame, 0));
+            frames.set(openFrame, 0, 0);
         }
-        // Each receipt would otherwise wait for memory, since the undo log reads what it replaces.
-        long page = frames.read(openFrame);
-        for (int word = 0; word < PAGE_WORDS; word += LINE_WORDS) {
-            touched += field(page, word);
-        }
+        fetchPage(openFrame);
         pages.set(ringRow(endPlace), openFrame);
         endPlace = counters.add(END_PAGE, 1) << PAGE_SHIFT;
         followPages();
+    }
+
+    /** Its cache misses then overlap, where each row would wait for its own. */
+    private void fetchPage(int frame) {
+        long page = frames.read(frame);
+        long loaded = 0;
+        for (int word = 0; word < PAGE_WORDS; word += LINE_WORDS) {
+            loaded += field(page, word);
+        }
+        touched += loaded;
     }
 
     private void closePage() {

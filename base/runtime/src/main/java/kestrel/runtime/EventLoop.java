@@ -93,6 +93,7 @@ public final class EventLoop implements Platform, AutoCloseable {
     private @Nullable Starvation starvation;
     private @Nullable ProcessorWatch processor;
     private @Nullable BriefPolling briefPolling;
+    private @Nullable TurnPacer turnPacer;
     private boolean mayStarve;
     private int leastCoresForOffloadThread = LEAST_CORES_TO_OFFLOAD;
     private volatile boolean ownsCore;
@@ -141,6 +142,7 @@ public final class EventLoop implements Platform, AutoCloseable {
      */
     public void linkTo(EventLoop other) {
         network.use(new LoopLink(this, other));
+        paceTurnsAs(other);
     }
 
     /** Makes {@link #run} return after the current turn. Safe from any thread. */
@@ -371,6 +373,12 @@ public final class EventLoop implements Platform, AutoCloseable {
     /** For a loop that serves the other's sockets. Call it on this loop's thread. */
     void pollBrieflyFor(EventLoop served) {
         briefPolling = new BriefPolling(served);
+        paceTurnsAs(served);
+    }
+
+    private void paceTurnsAs(EventLoop served) {
+        int cores = Runtime.getRuntime().availableProcessors();
+        turnPacer = new TurnPacer(served.network::dialledGapNanos, () -> IdleCores.runnableThreads() > cores);
     }
 
     Poller poller() {
@@ -447,14 +455,29 @@ public final class EventLoop implements Platform, AutoCloseable {
     /** Returns a time by which the network has been read, so that a paused process does not blame its peers. */
     private long poll(long dueNanos) {
         long beforeNanos = nanos();
-        waitForEvents(dueNanos <= beforeNanos ? 0 : Math.min(dueNanos - beforeNanos, MAX_BLOCK_NANOS));
+        long waitNanos = dueNanos <= beforeNanos ? 0 : Math.min(dueNanos - beforeNanos, MAX_BLOCK_NANOS);
+        TurnPacer pacer = waitNanos == 0 || polls() ? null : turnPacer;
+        waitForEvents(pacer == null ? waitNanos : rest(pacer.restNanos(beforeNanos), waitNanos));
         long nowNanos = nanos();
+        if (pacer != null) {
+            pacer.onWoken(nowNanos);
+        }
         for (int i = 0; i < MAX_REPEATED_POLLS && nowNanos - beforeNanos > SUSPICIOUS_POLL_NANOS; i++) {
             beforeNanos = nowNanos;
             netty.runNow();
             nowNanos = nanos();
         }
         return nowNanos;
+    }
+
+    /** Returns what is left of the wait. Timers wait for the rest's end too, or those of a few busy clients would undo it. */
+    private long rest(long restNanos, long waitNanos) {
+        if (restNanos == 0) {
+            return waitNanos;
+        }
+        long sinceNanos = nanos();
+        LockSupport.parkNanos(restNanos);
+        return Math.max(0, waitNanos - (nanos() - sinceNanos));
     }
 
     /** Waking a thread costs the waker several microseconds, and under load the next event is rarely far off. */

@@ -104,21 +104,12 @@ final class LoopChannel {
         return filling.bytes.writerIndex() + filling.lengths.writerIndex() >= MAX_KEPT_BYTES / 2;
     }
 
-    boolean isEmpty() {
-        return filling.addressees.isEmpty();
-    }
-
-    /** Of the frames that have yet to be dispatched. */
-    int waitingBytes() {
-        return filling.bytes.writerIndex();
-    }
-
     /** Sends what this turn has added, and returns how many bytes the other loop has yet to take. */
     long dispatch() {
         for (Parcel parcel = returned.poll(); parcel != null; parcel = returned.poll()) {
             reclaim(parcel);
         }
-        if (!isEmpty()) {
+        if (!filling.addressees.isEmpty()) {
             bytesOnTheWay += filling.bytes.writerIndex() + filling.lengths.writerIndex();
             to.post(filling);
             dispatchedParcels++;

@@ -8,30 +8,23 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.function.Supplier;
 import kestrel.platform.Address;
-import kestrel.platform.Agent;
 import kestrel.platform.Connection;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Connections from one loop to a port of another loop in the same process, with no socket. A gateway's FIX and web sessions are clients of
  * its binary API. Over loopback each would cost two more open files, encryption, and four system calls for each request.
- *
- * <p>Where the listening loop paces its links to the cluster, these are paced alike. Each hand-over wakes a thread, which then writes to
- * its clients, and on such machines both cost far more than the frames do. See journal/web-cost.md.
  */
 final class LoopLink {
-    /** So much is worth a hand-over at any time. */
-    static final int FULL_PARCEL_BYTES = 32 << 10;
-
     private final Side dialling;
     private final Side listening;
 
     /** Call it on the thread of the loop that dials. */
     LoopLink(EventLoop from, EventLoop to) {
-        dialling = new Side(from, to, to.sockets());
-        listening = new Side(to, from, to.sockets());
-        from.sockets().flushEachTurn(dialling);
-        to.post(() -> to.sockets().flushEachTurn(listening));
+        dialling = new Side(from, to);
+        listening = new Side(to, from);
+        from.sockets().flushEachTurn(dialling.channel);
+        to.post(() -> to.sockets().flushEachTurn(listening.channel));
     }
 
     /** Null if the other loop takes no crowd at that address. */
@@ -59,36 +52,19 @@ final class LoopLink {
     void close() {
         listening.loop.post(() -> {
             List.copyOf(listening.open).forEach(End::lost);
-            listening.loop.sockets().stopFlushing(listening);
+            listening.loop.sockets().stopFlushing(listening.channel);
         });
     }
 
     /** It belongs to its loop's thread. */
-    static final class Side {
-        private final EventLoop loop;
-        private final LoopChannel channel;
-        private final Set<End> open = new HashSet<>();
-        private final SocketNetwork paceSetter;
-        private long dueNanos;
+    private static final class Side {
+        final EventLoop loop;
+        final LoopChannel channel;
+        final Set<End> open = new HashSet<>();
 
-        private Side(EventLoop loop, EventLoop other, SocketNetwork paceSetter) {
+        Side(EventLoop loop, EventLoop other) {
             this.loop = loop;
-            this.paceSetter = paceSetter;
             channel = new LoopChannel(other);
-        }
-
-        /** Hands over what waits, or returns when that is due. */
-        long flush() {
-            long leastGapNanos = channel.isEmpty() ? 0 : paceSetter.dialledGapNanos();
-            if (leastGapNanos > 0) {
-                long nowNanos = loop.nanos();
-                if (nowNanos < dueNanos && channel.waitingBytes() < FULL_PARCEL_BYTES) {
-                    return dueNanos;
-                }
-                dueNanos = loop.sockets().handOverPacer().onWrite(nowNanos, leastGapNanos, dueNanos);
-            }
-            channel.dispatch();
-            return Agent.IDLE;
         }
     }
 
@@ -147,7 +123,7 @@ final class LoopLink {
         @Override
         public void flush() {
             side.loop.requireOwnThread();
-            var _ = side.flush();
+            side.channel.dispatch();
         }
 
         @Override

@@ -86,12 +86,11 @@ final class SocketNetwork implements Network {
     private final Map<Tls, Network> secured = new HashMap<>();
     private final Pacer pacer =
             new Pacer(() -> ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime());
-    private final Pacer handOverPacer = new Pacer(() -> 0);
     private final Resolver resolver;
     /** Other loops read it. */
     private final Map<Address, Supplier<Connection.Listener>> crowdListeners = new ConcurrentHashMap<>();
 
-    private final List<LoopLink.Side> linkSides = new ArrayList<>();
+    private final List<LoopChannel> linkChannels = new ArrayList<>();
     private @Nullable LoopLink link;
     private long noteAtNanos;
     /** Other loops read it. */
@@ -142,12 +141,12 @@ final class SocketNetwork implements Network {
         return crowdListeners.get(address);
     }
 
-    void flushEachTurn(LoopLink.Side side) {
-        linkSides.add(side);
+    void flushEachTurn(LoopChannel channel) {
+        linkChannels.add(channel);
     }
 
-    void stopFlushing(LoopLink.Side side) {
-        linkSides.remove(side);
+    void stopFlushing(LoopChannel channel) {
+        linkChannels.remove(channel);
     }
 
     /** Peers that cannot agree try again many times a second, so few of the failures are noted. */
@@ -241,10 +240,6 @@ final class SocketNetwork implements Network {
         return pacer;
     }
 
-    Pacer handOverPacer() {
-        return handOverPacer;
-    }
-
     /** The least gap of the paced connection that this loop dialled and has written to last. It is zero if there is none. */
     long dialledGapNanos() {
         return dialledGapNanos;
@@ -263,8 +258,8 @@ final class SocketNetwork implements Network {
      */
     long flush() {
         long dueNanos = crowdSockets.flush();
-        for (int i = 0; i < linkSides.size(); i++) {
-            dueNanos = Math.min(dueNanos, linkSides.get(i).flush());
+        for (int i = 0; i < linkChannels.size(); i++) {
+            linkChannels.get(i).dispatch();
         }
         int kept = 0;
         for (int i = 0; i < unflushed.size(); i++) {

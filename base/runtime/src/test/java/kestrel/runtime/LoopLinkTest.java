@@ -9,7 +9,6 @@ import java.net.ServerSocket;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
-import java.util.concurrent.TimeUnit;
 import kestrel.platform.Address;
 import kestrel.platform.Agent;
 import kestrel.platform.Connection;
@@ -68,27 +67,6 @@ class LoopLinkTest {
 
         assertThat(client.heard).containsExactly("b", "c", "closed");
         assertThat(server.heard).isEmpty();
-    }
-
-    @Test
-    void whereTheHostPacesItsLinksSmallHandOversWaitForEachOtherBothWays() {
-        host.sockets().onDialledGap(TimeUnit.HOURS.toNanos(1));
-        for (String frame : List.of("a", "b", "c")) {
-            client.send(frame);
-            server.send(frame);
-            settle();
-        }
-        assertThat(client.heard).containsExactly("a");
-        assertThat(server.heard).containsExactly("a");
-
-        String large = "d".repeat(LoopLink.FULL_PARCEL_BYTES);
-        server.send(large);
-        settle();
-        assertThat(client.heard).containsExactly("a", "b", "c", large);
-
-        host.sockets().onDialledGap(0);
-        settle();
-        assertThat(server.heard).containsExactly("a", "b", "c");
     }
 
     @Test

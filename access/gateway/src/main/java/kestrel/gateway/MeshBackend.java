@@ -60,6 +60,7 @@ final class MeshBackend implements Backend {
     private List<List<String>> copies = List.of();
     private long copiesVersion = -1;
     private long placedVersion;
+    private int gatewayCount;
     private long wantedPartitions = StreamSpec.ALL_PARTITIONS;
     private long checkNanos;
 
@@ -250,12 +251,14 @@ final class MeshBackend implements Backend {
         Venue venue = leaders.venue();
         if (venue != null && venue.version() != placedVersion) {
             placedVersion = venue.version();
+            gatewayCount = gateways().size();
             streams.forEach(stream -> stream.upstream.useCopies(twins(stream.shard)));
         }
         for (int partition = 0; partition < tenures.length; partition++) {
             Link leader = leaders.leader(partition);
             if (leader != null) {
                 pulse(leader).check(watchedNanos);
+                leader.sharePeer(gatewayCount / tenures.length);
             }
         }
         for (Stream stream : streams) {

@@ -16,6 +16,9 @@ public interface Connection {
         return 0;
     }
 
+    /** Says how many processes keep the peer as busy as this one does. See {@link Pacer#sharedGapNanos}. */
+    default void sharePeer(int senders) {}
+
     /** Bytes that the peer's slowness keeps queued here. The sender must bound them. */
     long unsentBytes();
 

@@ -50,6 +50,14 @@ public final class Pacer {
     }
 
     /**
+     * The least gap of a link to a peer that so many keep busy, or zero if they are few. Their packets would otherwise take its time. It
+     * is at most three gaps, since a leader appends that often.
+     */
+    public static long sharedGapNanos(long leastGapNanos, int senders) {
+        return senders <= FULL_PACE_LINKS ? 0 : (long) (leastGapNanos * Math.min(senders / FULL_PACE_LINKS, 3));
+    }
+
+    /**
      * With several partitions every process hears from many more peers, each of which writes as often as it can afford to.
      * So one that is short of time writes less often, or reading would take the time that the requests need.
      */

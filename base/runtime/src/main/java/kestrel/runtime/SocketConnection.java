@@ -58,6 +58,7 @@ final class SocketConnection extends ChannelInboundHandlerAdapter implements Con
     private long leastGapNanos;
     private long dueNanos;
     private int pacedWrites;
+    private int senders = 1;
 
     SocketConnection(
             EventLoop loop,
@@ -163,6 +164,11 @@ final class SocketConnection extends ChannelInboundHandlerAdapter implements Con
     @Override
     public long paceNanos() {
         return network.pacer().gapNanos(leastGapNanos);
+    }
+
+    @Override
+    public void sharePeer(int count) {
+        senders = count;
     }
 
     @Override
@@ -315,7 +321,12 @@ final class SocketConnection extends ChannelInboundHandlerAdapter implements Con
         if (socket().parent() == null) {
             network.onDialledGap(leastGapNanos);
         }
-        dueNanos = network.pacer().onWrite(loop.nanos(), leastGapNanos, dueNanos);
+        long nowNanos = loop.nanos();
+        dueNanos = network.pacer().onWrite(nowNanos, leastGapNanos, dueNanos);
+        long sharedGapNanos = Pacer.sharedGapNanos(leastGapNanos, senders);
+        if (sharedGapNanos > 0) {
+            dueNanos = Math.max(dueNanos, nowNanos + sharedGapNanos);
+        }
     }
 
     private Channel socket() {

@@ -22,6 +22,13 @@ class PacerTest {
     }
 
     @Test
+    void manySendersTogetherWriteToAPeerAsOftenAsThreeButEachOnceInThreeGaps() {
+        assertThat(Pacer.sharedGapNanos(GAP, 3)).isZero();
+        assertThat(Pacer.sharedGapNanos(GAP, 6)).isEqualTo(2 * GAP);
+        assertThat(Pacer.sharedGapNanos(GAP, 50)).isEqualTo(3 * GAP);
+    }
+
+    @Test
     void manyBusyLinksCostNoMoreWritesThanAFewAndTheGapShrinksAgainAfterwards() {
         long alone = writesInTheLaterSecond(1, 0);
         long few = writesInTheLaterSecond(5, 2 * SECOND);

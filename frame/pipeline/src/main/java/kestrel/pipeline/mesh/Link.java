@@ -117,6 +117,13 @@ public final class Link {
         return connection == null ? 0 : connection.paceNanos();
     }
 
+    /** See {@link Connection#sharePeer}. It lasts for the present connection. */
+    public void sharePeer(int senders) {
+        if (connection != null) {
+            connection.sharePeer(senders);
+        }
+    }
+
     public long unsentBytes() {
         return connection == null ? 0 : connection.unsentBytes();
     }

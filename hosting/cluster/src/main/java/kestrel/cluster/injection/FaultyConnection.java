@@ -93,6 +93,11 @@ final class FaultyConnection implements Connection, Connection.Listener {
     }
 
     @Override
+    public void sharePeer(int senders) {
+        socket().sharePeer(senders);
+    }
+
+    @Override
     public long unsentBytes() {
         return socket().unsentBytes() + Math.max(0, out.bytes - WINDOW_BYTES);
     }

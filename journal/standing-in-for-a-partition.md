@@ -25,7 +25,7 @@ A trip from another partition can arrive after the owner has set the limit again
 The answer has the number, a fill counts only once its shard has answered that number, and a shard ignores a trip for any other.
 
 **Cost.** Each partition logs about 25 bytes for each level fill of another's account that has such a limit, and holds those fills for the window. Each answer to a setting costs it about 4 bytes more.
-Accounts with no limit cost one look-up for each level fill. A limit that was set before `upgrade finalize` is covered once it is set again.
+Accounts with no limit cost one look-up for each level fill. A limit that was set before `upgrade finalize` [gets its number then](bugs/value-limit-from-before-the-upgrade-had-no-stand-in.md).
 
 ## Expiry
 

@@ -23,5 +23,4 @@ Two more cases came from asking what two sibling restores can know. If another h
 
 **Test.** `PayoutTest.aRerunAfterARestoreFailsTheRowsThatFailedAndGoesOnWithTheRest` and the four after it; `RivalsTest`, with the planted bug `restore-forgets-failed-rows`; `reruns.pml`.
 
-**Open.** If 0.7.0 itself made the restore of a venue with several partitions, only the partitions that rebooked a row know of the batch. Another still decides its rows anew, after the upgrade too; `verify/known-issues` has the case.
-A fix must either read the payout log again from the restore point, which that release did not note, or have the sender ask every partition before any pays. Neither has been built.
+A restore that 0.7.0 itself made, of a venue with several partitions, needed [a fix of its own](rerun-pays-in-a-partition-that-never-heard-of-the-batch.md).

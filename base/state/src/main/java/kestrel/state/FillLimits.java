@@ -3,6 +3,7 @@ package kestrel.state;
 import static kestrel.state.RecordTable.NONE;
 
 import kestrel.protocol.Rulebook;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Limits on how much may fill within a sliding window, each of an account and a scope, such as a pair. A limit that is reached
@@ -49,6 +50,21 @@ public final class FillLimits {
 
     public int size() {
         return limits.size();
+    }
+
+    /** A limit that has not tripped. */
+    public record Counting(long account, long scope, long most, long windowMillis) {}
+
+    /** Limits lie in the slots from 1 to just below this, and never move. */
+    public int slotLimit() {
+        return limits.slotLimit();
+    }
+
+    public @Nullable Counting countingIn(int slot) {
+        return limits.inUse(slot) && limits.get(slot, TRIPPED) == 0
+                ? new Counting(
+                        limits.keyA(slot), limits.keyB(slot), limits.get(slot, MOST), limits.get(slot, WINDOW_MICROS) / 1000)
+                : null;
     }
 
     /** Starts afresh. Zero takes the limit away. */

@@ -19,6 +19,7 @@ import kestrel.funds.orders.RequestQueues;
 import kestrel.funds.payouts.PayoutRecorder;
 import kestrel.funds.payouts.Rebooking;
 import kestrel.funds.payouts.WitnessActions;
+import kestrel.funds.quotes.LimitNumbering;
 import kestrel.funds.reads.AccountCalls;
 import kestrel.funds.reads.BalanceReads;
 import kestrel.funds.reads.ReadQueues;
@@ -86,6 +87,7 @@ final class FundsLeader implements Leadership {
     private final AccountCalls accounts;
     private final Throttles throttles;
     private final Prompts prompts;
+    private final LimitNumbering numbering;
     private final Freezer freezer;
     private final Takeover takeover;
     private final BookClearer clearer;
@@ -127,7 +129,8 @@ final class FundsLeader implements Leadership {
 
         DepositRoom room = new DepositRoom(state, context, recorder, waiters);
         prompts = new Prompts(state, context, recorder);
-        feedback = new Feedback(state, recorder, reversals, room, barriers, sessions, prompts);
+        numbering = new LimitNumbering(state, context, recorder);
+        feedback = new Feedback(state, recorder, reversals, room, barriers, sessions, prompts, numbering);
         clearer = new BookClearer(state, recorder);
         freezer = new Freezer(state, recorder, removals, waiters);
         StrayOrders.sweep(state, recorder, waiters);
@@ -391,6 +394,7 @@ final class FundsLeader implements Leadership {
             more |= timers.work();
             more |= removals.expire();
             prompts.work(nowNanos);
+            numbering.work(nowNanos);
         }
         more |= receipts.work(waiters.now());
         more |= finder.isSearching();

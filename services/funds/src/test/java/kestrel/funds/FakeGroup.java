@@ -46,6 +46,7 @@ final class FakeGroup implements LeaderContext {
     /** A test that listens to the follower turns it off, or would hear of each change twice. */
     boolean undoesEachBatch = true;
 
+    boolean othersLackTheVenue;
     boolean standbyAway;
     final BitSet deadShards = new BitSet();
     /** The next entry of each shard's log, and last of the ledger. */
@@ -208,6 +209,11 @@ final class FakeGroup implements LeaderContext {
         for (int shard = 0; shard < slices.size() - 1; shard++) {
             assertThat(counts(follower, shard)).isEqualTo(counts(leader, shard));
         }
+    }
+
+    @Override
+    public boolean hasTaken(int other, long venueVersion) {
+        return !othersLackTheVenue;
     }
 
     @Override

@@ -83,7 +83,7 @@ final class MakerProtection {
 
     /** Answers it. Returns false if the entry is full first. The same call is then the first thing in the next. */
     boolean take(ValueLimit limit) {
-        if (!limit.trips()) {
+        if (limit.sets()) {
             byValue.set(limit.account(), limit.asset(), limit.units(), limit.windowMillis());
         }
         boolean isDone = limit.trips() ? trip(limit) : reportPulls();

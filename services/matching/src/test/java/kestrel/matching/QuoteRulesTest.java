@@ -28,7 +28,7 @@ class QuoteRulesTest {
     @Test
     void anotherPartitionsTripHoldsOnlyForTheSettingThatItCounted() {
         Desk shard = new Desk();
-        ValueLimit limit = new ValueLimit(1, 1, false, 500, 1000);
+        ValueLimit limit = ValueLimit.set(1, 1, 500, 1000);
         shard.take(slice -> slice.valueLimit(limit, 0));
         shard.take(slice -> slice.valueLimit(limit, 0));
         shard.quote(1, Ladder.builder().bid(10, 1), 10, 0);

@@ -100,7 +100,11 @@ final class RandomFlow {
         return new ValueLimit(
                 1L + random.nextInt(accounts),
                 0,
-                random.nextInt(5) == 0,
+                switch (random.nextInt(5)) {
+                    case 0 -> ValueLimit.Step.TRIP;
+                    case 1 -> ValueLimit.Step.NUMBER;
+                    default -> ValueLimit.Step.SET;
+                },
                 random.nextInt(200) * (lowestPrice + priceRange),
                 pick(MILLIS));
     }

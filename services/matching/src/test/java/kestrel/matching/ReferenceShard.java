@@ -1097,9 +1097,9 @@ final class ReferenceShard {
     }
 
     void take(ValueLimit limit) {
-        if (!limit.trips()) {
+        if (limit.sets()) {
             guards.put(new Owner(limit.account(), ~limit.asset()), new Guard(limit.units(), limit.windowMillis()));
-        } else if (guardOf(limit.account(), ~limit.asset()).trip()) {
+        } else if (limit.trips() && guardOf(limit.account(), ~limit.asset()).trip()) {
             pullOthers(limit.account(), Request.ALL_PAIRS);
         }
         reportPulls();

@@ -402,7 +402,7 @@ public final class Rivals {
         if (record.content() instanceof Claim claim) {
             require(claim.epoch() > lastClaim.epoch(), "an epoch did not rise");
             lastClaim = claim;
-        } else if (record.content() instanceof Paid(long history, List<Payout> payouts, var _)) {
+        } else if (record.content() instanceof Paid(long history, List<Payout> payouts, var _, var _)) {
             require(history == lastClaim.history(), "history " + history + " paid after it was superseded");
             payouts.forEach(payout -> recordNumbers.put(payout.source().reference(), record.number()));
             payouts.forEach(payout -> require(

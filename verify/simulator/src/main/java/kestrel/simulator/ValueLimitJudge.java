@@ -115,7 +115,7 @@ final class ValueLimitJudge {
         List<Period> all = periods.computeIfAbsent(holder, _ -> new ArrayList<>());
         if (limit.trips()) {
             periodOf(holder).trippedShards.set(shard);
-        } else if (begun.merge(holder, 1, Integer::sum) > all.size()) {
+        } else if (limit.sets() && begun.merge(holder, 1, Integer::sum) > all.size()) {
             all.add(new Period(limit));
         }
     }
@@ -150,7 +150,7 @@ final class ValueLimitJudge {
     private Period periodOf(Holder holder) {
         int count = begun.getOrDefault(holder, 0);
         return count == 0
-                ? new Period(new ValueLimit(holder.account, holder.asset, false, 0, 0))
+                ? new Period(ValueLimit.set(holder.account, holder.asset, 0, 0))
                 : periods.getOrDefault(holder, List.of()).get(count - 1);
     }
 }

@@ -32,9 +32,18 @@ public final class PayoutRecord {
      *
      * @param failures null under the rules of 0.7.0, which recorded none. They end the content, where that release passes over them, so
      *     that a venue which still runs it can read its successor's records, and halts
+     * @param doubts only after failures
      */
     public record Paid(
-            long history, List<Payout> payouts, @Nullable List<FailedRow> failures) implements Content {
+            long history, List<Payout> payouts, @Nullable List<FailedRow> failures, @Nullable Doubts doubts) implements Content {
+        public Paid(long history, List<Payout> payouts, @Nullable List<FailedRow> failures) {
+            this(history, payouts, failures, null);
+        }
+
+        public Paid(long history, Doubts doubts) {
+            this(history, List.of(), List.of(), doubts);
+        }
+
         public Paid(long history, List<Payout> payouts) {
             this(history, payouts, null);
         }
@@ -66,6 +75,10 @@ public final class PayoutRecord {
                 if (failures != null) {
                     FailedRow.writeAll(failures, out);
                 }
+                Doubts doubts = paid.doubts();
+                if (doubts != null) {
+                    doubts.write(out);
+                }
             }
             case Moved(String place) -> out.u8(MOVED).text(place);
         }
@@ -94,7 +107,7 @@ public final class PayoutRecord {
         int kind = in.u8();
         Content content = switch (kind) {
             case CLAIM -> new Claim(in.varint(), in.varint());
-            case PAID -> new Paid(in.varint(), Payout.readAll(in), in.hasRemaining() ? FailedRow.readAll(in) : null);
+            case PAID -> new Paid(in.varint(), Payout.readAll(in), in.hasRemaining() ? FailedRow.readAll(in) : null, in.hasRemaining() ? Doubts.read(in) : null);
             case MOVED -> new Moved(in.text());
             default -> throw UnknownFormatException.ofCode("record", kind, "the payout log");
         };

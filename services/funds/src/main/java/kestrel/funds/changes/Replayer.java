@@ -35,6 +35,7 @@ public final class Replayer {
     private static final Outcome[] OUTCOMES = Outcome.values();
 
     private static final Side[] SIDES = Side.values();
+    private static final ValueLimit.Step[] LIMIT_STEPS = ValueLimit.Step.values();
     private static final int MAX_DENIED = 1 << 24;
 
     private final FundsState state;
@@ -319,7 +320,7 @@ public final class Replayer {
     }
 
     private ValueLimit valueLimit() {
-        return new ValueLimit(number(), count(), number() != 0, number(), number());
+        return new ValueLimit(number(), count(), code(LIMIT_STEPS), number(), number());
     }
 
     private long number() {

@@ -8,6 +8,8 @@ import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.LongPredicate;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import kestrel.protocol.Decoder;
 import kestrel.protocol.Encoder;
 import kestrel.protocol.Rulebook;
@@ -65,6 +67,15 @@ public final class OwedPayouts {
 
     boolean hasBooked(Digest reference) {
         return bookedBatches.find(reference.high(), reference.low()) != NONE;
+    }
+
+    /** Of all payouts, whether they have been booked or not. */
+    Stream<Digest> references() {
+        return Stream.concat(
+                IntStream.range(1, bookedBatches.slotLimit())
+                        .filter(bookedBatches::inUse)
+                        .mapToObj(slot -> new Digest(bookedBatches.keyA(slot), bookedBatches.keyB(slot))),
+                unbooked.values().stream().map(payout -> Digest.of(payout.source().reference())));
     }
 
     public boolean isBooked(Digest reference, long row, long account) {

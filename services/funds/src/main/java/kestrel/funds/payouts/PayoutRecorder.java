@@ -1,6 +1,8 @@
 package kestrel.funds.payouts;
 
+import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Consumer;
 import kestrel.funds.FundsState;
 import kestrel.funds.Waiters;
@@ -9,7 +11,9 @@ import kestrel.protocol.Encoder;
 import kestrel.protocol.Reason;
 import kestrel.protocol.Rulebook;
 import kestrel.protocol.Venue;
+import kestrel.protocol.operate.RetireBatch.Digest;
 import kestrel.protocol.operate.SetHalted;
+import kestrel.protocol.payout.Doubts;
 import kestrel.protocol.payout.Payout;
 import kestrel.protocol.payout.PayoutCursor;
 import kestrel.protocol.payout.PayoutRecord;
@@ -29,6 +33,7 @@ public final class PayoutRecorder {
     private static final int MAX_UNRECORDED = 16_384;
     private static final int MAX_RECORD_BYTES = 128 * 1024;
     private static final int MAX_RECORD_FAILURES = 2048;
+    private static final int MAX_RECORD_DOUBTS = 4096;
     private static final long POLL_GAP_NANOS = 1_000_000_000;
     private static final long RETRY_NANOS = 200_000_000;
 
@@ -50,6 +55,11 @@ public final class PayoutRecorder {
     private boolean isAtEnd;
     private String trouble = "";
     private long readAt;
+    /** What is left to tell of the partition's {@link Doubts}, while it tells them. A new leader starts again. */
+    private @Nullable Set<Digest> untold;
+
+    /** Whether the next record tells of doubts, which would be lost on a partition that has yet to begin the rules that note them. */
+    private boolean awaitsRules;
 
     public PayoutRecorder(
             FundsState state, LeaderContext context, Recorder recorder, Waiters waiters, Consumer<Venue> configure) {
@@ -77,6 +87,7 @@ public final class PayoutRecorder {
                 || !state.rules.recordPayouts()
                 || firstHash != venue().witness().firstHash()
                 || payouts.lacksClaim()
+                || awaitsDoubts()
                 || payouts.unrecorded().size() >= MAX_UNRECORDED;
         return obstacle != null ? obstacle : waits ? Reason.RESULTS_PENDING : null;
     }
@@ -129,6 +140,7 @@ public final class PayoutRecorder {
             hasReachedEnd = false;
             isAtEnd = false;
             trouble = "";
+            untold = null;
         }
         Running next = wanted != null ? wanted : ownErrand(venue);
         wanted = null;
@@ -143,20 +155,16 @@ public final class PayoutRecorder {
         running = null;
         boolean isOfVenuesLog = ended.errand.from().equals(cursor());
         if (isOfVenuesLog && report.trouble().isEmpty()) {
-            for (PayoutRecord record : report.records()) {
-                if (!payouts.isContradicted()) {
-                    recorder.readPayouts(record);
-                }
-            }
+            read(report.records());
             Upkeep asked = ended.errand.upkeep();
             Upkeep.Findings findings = report.findings();
             if (asked != null && findings != null) {
                 upkeep.onFindings(asked, findings);
             }
-            isAtEnd = report.isAtEnd();
+            isAtEnd = report.isAtEnd() && !awaitsRules;
             hasReachedEnd |= isAtEnd;
             trouble = "";
-            readAt = waiters.now() + POLL_GAP_NANOS;
+            readAt = waiters.now() + (awaitsRules || awaitsDoubts() ? RETRY_NANOS : POLL_GAP_NANOS);
             followLastClaim();
         } else if (isOfVenuesLog && ended.listener == null) {
             trouble = report.trouble();
@@ -194,9 +202,44 @@ public final class PayoutRecorder {
         }
     }
 
+    private void read(List<PayoutRecord> records) {
+        awaitsRules = false;
+        for (PayoutRecord record : records) {
+            Doubts doubts = payouts.doubtsIn(record);
+            awaitsRules = doubts != null && !state.rules.recordFailedRows();
+            if (awaitsRules || payouts.isContradicted()) {
+                return;
+            }
+            recorder.readPayouts(record);
+            if (doubts != null && doubts.partition() == state.partition && untold != null) {
+                doubts.references().forEach(untold::remove);
+                untold = doubts.isLast() ? null : untold;
+            }
+        }
+    }
+
+    private boolean awaitsDoubts() {
+        return state.rules.recordFailedRows() && payouts.heardDoubts.lacksAny(venue());
+    }
+
+    private Doubts nextDoubts() {
+        if (untold == null) {
+            untold = payouts.ownDoubts();
+        }
+        return new Doubts(
+                state.partition, untold.stream().limit(MAX_RECORD_DOUBTS).toList(), untold.size() <= MAX_RECORD_DOUBTS);
+    }
+
     private @Nullable Running ownErrand(Venue venue) {
-        if (!venue.witness().exists() || payouts.isContradicted() || (!trouble.isEmpty() && waiters.now() < readAt)) {
+        boolean isPutOff = (!trouble.isEmpty() || awaitsRules) && waiters.now() < readAt;
+        if (!venue.witness().exists() || payouts.isContradicted() || isPutOff) {
             return null;
+        }
+        if (isAtEnd
+                && !payouts.lacksClaim()
+                && state.rules.recordFailedRows()
+                && payouts.heardDoubts.areDueFrom(state.partition, venue)) {
+            return routine(new Paid(venue.listing().history(), nextDoubts()));
         }
         boolean hasNews = !payouts.unrecorded().isEmpty() || !payouts.unrecordedFailures.isEmpty();
         if (isAtEnd && !payouts.lacksClaim() && hasNews) {

@@ -2,6 +2,7 @@ package kestrel.funds.payouts;
 
 import java.util.Collection;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -16,6 +17,7 @@ import kestrel.protocol.History;
 import kestrel.protocol.TransferId;
 import kestrel.protocol.Venue;
 import kestrel.protocol.operate.RetireBatch.Digest;
+import kestrel.protocol.payout.Doubts;
 import kestrel.protocol.payout.FailedRow;
 import kestrel.protocol.payout.Payout;
 import kestrel.protocol.payout.PayoutCursor;
@@ -49,6 +51,7 @@ public final class PayoutState {
     final Unrecorded<FailedRow> unrecordedFailures;
 
     final RecordCopies copies;
+    final HeardDoubts heardDoubts;
 
     private final Memory memory;
     private final Rules rules;
@@ -62,6 +65,7 @@ public final class PayoutState {
     // From the venue.
     private long history;
     private boolean hasWitness;
+    private long firstHash;
     private List<Asset> assets = List.of();
 
     public PayoutState(Memory memory, Rules rules) {
@@ -72,6 +76,7 @@ public final class PayoutState {
         unrecorded = new Unrecorded<>(memory);
         unrecordedFailures = new Unrecorded<>(memory);
         earlier = new EarlierAnswers(memory);
+        heardDoubts = new HeardDoubts(memory);
     }
 
     /** Whether another history has paid, or may yet pay, what this partition has not read of. */
@@ -132,10 +137,26 @@ public final class PayoutState {
                 || (owed.hasBooked(reference) && !earlier.has(reference, Mark.FAILURES_RECORDED));
     }
 
+    /** The batches in doubt that this partition knows of from its own undone payouts. The list is final once the claim has been read. */
+    Set<Digest> ownDoubts() {
+        return owed.references()
+                .filter(reference -> !earlier.has(reference, Mark.ONLY_BOOKED)
+                        && (earlier.has(reference, Mark.FAILURES_UNRECORDED)
+                                || !earlier.has(reference, Mark.FAILURES_RECORDED)))
+                .collect(Collectors.toCollection(LinkedHashSet::new));
+    }
+
+    /** Null unless a partition of this history tells of some in the record. */
+    @Nullable
+    Doubts doubtsIn(PayoutRecord record) {
+        return record.content() instanceof Paid paid && paid.history() == history ? paid.doubts() : null;
+    }
+
     /** Changes nothing that is saved, as a load must. */
     public void setVenue(Venue venue) {
         history = venue.listing().history();
         hasWitness = venue.witness().exists();
+        firstHash = venue.witness().firstHash();
         assets = venue.listing().assets();
     }
 
@@ -179,6 +200,7 @@ public final class PayoutState {
                 }
                 if (rules.recordFailedRows()) {
                     readFailures(paid, lacked, owns);
+                    readDoubts(doubtsIn(record));
                 }
                 paid.payouts().forEach(unrecorded::remove);
                 lacked.forEach(payout -> {
@@ -225,6 +247,15 @@ public final class PayoutState {
                 earlier.add(failed);
             }
             unrecordedFailures.remove(failed);
+        }
+    }
+
+    private void readDoubts(@Nullable Doubts doubts) {
+        if (doubts != null) {
+            doubts.references().forEach(reference -> earlier.mark(reference, Mark.FAILURES_UNRECORDED));
+            if (doubts.isLast()) {
+                heardDoubts.add(doubts.partition(), history, firstHash);
+            }
         }
     }
 

@@ -138,7 +138,7 @@ public final class QuoteState {
         for (Pair pair : state.listing().pairs()) {
             if (pair.quote() == limit.asset() && limit.trips()) {
                 onPulling(limit.account(), pair.id());
-            } else if (pair.quote() == limit.asset()) {
+            } else if (pair.quote() == limit.asset() && limit.sets()) {
                 onProtected(limit.account(), pair.id());
             }
         }

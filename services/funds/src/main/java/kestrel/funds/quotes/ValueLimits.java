@@ -33,7 +33,7 @@ public final class ValueLimits {
     public void onSent(ValueLimit limit, int shards) {
         if (limit.trips()) {
             sums.trip(limit.account(), limit.asset());
-        } else {
+        } else if (limit.sets()) {
             sums.set(limit.account(), limit.asset(), limit.units(), limit.windowMillis());
             if (limit.units() == 0) {
                 discharge(owners.find(limit.account(), limit.asset()));
@@ -41,7 +41,7 @@ public final class ValueLimits {
         }
         for (int shard = 0; shard < shards; shard++) {
             lanes.send(shard);
-            if (!limit.trips()) {
+            if (limit.sets()) {
                 inFlight.add(inFlight.findOrInsert(limit.account(), key(limit.asset(), shard)), 0, 1);
             }
         }

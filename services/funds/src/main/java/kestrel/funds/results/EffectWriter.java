@@ -307,7 +307,7 @@ public final class EffectWriter implements FeedbackReducer {
     }
 
     private int onAnswered(ValueLimit limit) {
-        if (!limit.trips() && owns(limit.account())) {
+        if (limit.sets() && owns(limit.account())) {
             write(Kind.VALUE_LIMIT, limit.asset(), limit.account(), 0, 0);
         }
         if (results.limitNumber != 0) {

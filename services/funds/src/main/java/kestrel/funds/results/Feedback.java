@@ -7,6 +7,7 @@ import kestrel.funds.Prefetch;
 import kestrel.funds.changes.Recorder;
 import kestrel.funds.operations.Prompts;
 import kestrel.funds.operations.ReversalSteps;
+import kestrel.funds.quotes.LimitNumbering;
 import kestrel.funds.sessions.SessionRequests;
 import kestrel.funds.transfers.DepositRoom;
 import kestrel.protocol.Decoder;
@@ -38,6 +39,7 @@ public final class Feedback {
     private final DepositRoom room;
     private final SessionRequests sessions;
     private final Prompts prompts;
+    private final LimitNumbering numbering;
     private final Prefetch prefetch;
     private final Effect effect = new Effect();
     private final Decoder tail = new Decoder();
@@ -55,7 +57,9 @@ public final class Feedback {
             DepositRoom room,
             Barriers barriers,
             SessionRequests sessions,
-            Prompts prompts) {
+            Prompts prompts,
+            LimitNumbering numbering) {
+        this.numbering = numbering;
         this.prompts = prompts;
         this.state = state;
         this.recorder = recorder;
@@ -189,11 +193,8 @@ public final class Feedback {
     }
 
     private void noteNumberedLimit(long windowMillis) {
-        // The shard may have had the rules from another partition first.
-        if (state.rules.standInForAbsentPartitions()) {
-            ValueLimit limit = new ValueLimit(effect.account(), effect.subject(), false, effect.units(), windowMillis);
-            recorder.noteNumberedLimit(effect.lane(), effect.id(), limit);
-        }
+        ValueLimit limit = ValueLimit.set(effect.account(), effect.subject(), effect.units(), windowMillis);
+        numbering.onAnswer(effect.lane(), effect.id(), limit);
     }
 
     /** It trips the limit whether the owner is away or not, since an absence is known only after a second. */

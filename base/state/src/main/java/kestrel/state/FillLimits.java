@@ -63,7 +63,10 @@ public final class FillLimits {
     public @Nullable Counting countingIn(int slot) {
         return limits.inUse(slot) && limits.get(slot, TRIPPED) == 0
                 ? new Counting(
-                        limits.keyA(slot), limits.keyB(slot), limits.get(slot, MOST), limits.get(slot, WINDOW_MICROS) / 1000)
+                        limits.keyA(slot),
+                        limits.keyB(slot),
+                        limits.get(slot, MOST),
+                        limits.get(slot, WINDOW_MICROS) / 1000)
                 : null;
     }
 

@@ -13,17 +13,17 @@ import java.util.List;
 import java.util.Objects;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
-import kestrel.protocol.funds.Call;
-import kestrel.protocol.funds.Call.Transfers.Row;
 import kestrel.protocol.History;
 import kestrel.protocol.Ladder;
 import kestrel.protocol.Listing;
 import kestrel.protocol.Reason;
-import kestrel.protocol.funds.Reply;
 import kestrel.protocol.Request;
 import kestrel.protocol.Rulebook;
 import kestrel.protocol.TransferId;
 import kestrel.protocol.Venue;
+import kestrel.protocol.funds.Call;
+import kestrel.protocol.funds.Call.Transfers.Row;
+import kestrel.protocol.funds.Reply;
 import kestrel.protocol.operate.FinalizeUpgrade;
 import kestrel.protocol.operate.Operation;
 import kestrel.protocol.operate.RetireBatch.Digest;
@@ -135,7 +135,14 @@ class PartitionsAcrossUpgradeTest {
         venue.advanceMillis(1);
         venue.run();
 
-        assertThat(venue.groups.get(1).machine().state().quotes.othersValues.sums.isCounting(BOB, USD))
+        assertThat(venue.groups
+                        .get(1)
+                        .machine()
+                        .state()
+                        .quotes
+                        .othersValues
+                        .sums
+                        .isCounting(BOB, USD))
                 .isTrue();
     }
 
@@ -157,8 +164,10 @@ class PartitionsAcrossUpgradeTest {
 
     private void quoteTwoShardsUnderALimitOf30() {
         ann.send(new Request().protectByValue(ANN, 1, BTC_USD, 30, 1000));
-        ann.send(new Request().quote(ANN, 2, BTC_USD, Ladder.builder().bid(10, 5).build()));
-        ann.send(new Request().quote(ANN, 3, ETH_USD, Ladder.builder().bid(10, 5).build()));
+        ann.send(
+                new Request().quote(ANN, 2, BTC_USD, Ladder.builder().bid(10, 5).build()));
+        ann.send(
+                new Request().quote(ANN, 3, ETH_USD, Ladder.builder().bid(10, 5).build()));
         venue.run();
     }
 
@@ -177,7 +186,8 @@ class PartitionsAcrossUpgradeTest {
         operate(new SetWitness(PLACE, 0));
         passVenueOn();
         Venue last = current();
-        Listing restored = last.listing().with(last.listing().standing().with(new History(7, 0), History.Cause.RESTORE));
+        Listing restored =
+                last.listing().with(last.listing().standing().with(new History(7, 0), History.Cause.RESTORE));
         venue.groups
                 .getFirst()
                 .leadership

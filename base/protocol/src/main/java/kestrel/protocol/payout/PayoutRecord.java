@@ -35,7 +35,10 @@ public final class PayoutRecord {
      * @param doubts only after failures
      */
     public record Paid(
-            long history, List<Payout> payouts, @Nullable List<FailedRow> failures, @Nullable Doubts doubts) implements Content {
+            long history,
+            List<Payout> payouts,
+            @Nullable List<FailedRow> failures,
+            @Nullable Doubts doubts) implements Content {
         public Paid(long history, List<Payout> payouts, @Nullable List<FailedRow> failures) {
             this(history, payouts, failures, null);
         }
@@ -107,7 +110,12 @@ public final class PayoutRecord {
         int kind = in.u8();
         Content content = switch (kind) {
             case CLAIM -> new Claim(in.varint(), in.varint());
-            case PAID -> new Paid(in.varint(), Payout.readAll(in), in.hasRemaining() ? FailedRow.readAll(in) : null, in.hasRemaining() ? Doubts.read(in) : null);
+            case PAID ->
+                new Paid(
+                        in.varint(),
+                        Payout.readAll(in),
+                        in.hasRemaining() ? FailedRow.readAll(in) : null,
+                        in.hasRemaining() ? Doubts.read(in) : null);
             case MOVED -> new Moved(in.text());
             default -> throw UnknownFormatException.ofCode("record", kind, "the payout log");
         };

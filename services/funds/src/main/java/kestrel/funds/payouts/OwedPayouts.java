@@ -75,7 +75,8 @@ public final class OwedPayouts {
                 IntStream.range(1, bookedBatches.slotLimit())
                         .filter(bookedBatches::inUse)
                         .mapToObj(slot -> new Digest(bookedBatches.keyA(slot), bookedBatches.keyB(slot))),
-                unbooked.values().stream().map(payout -> Digest.of(payout.source().reference())));
+                unbooked.values().stream()
+                        .map(payout -> Digest.of(payout.source().reference())));
     }
 
     public boolean isBooked(Digest reference, long row, long account) {

@@ -64,7 +64,11 @@ public final class LimitNumbering {
                     && state.owns(limit.account())
                     && state.quotes.othersValues.numberOf(limit.account(), (int) limit.scope()) == 0) {
                 recorder.send(new ValueLimit(
-                        limit.account(), (int) limit.scope(), ValueLimit.Step.NUMBER, limit.most(), limit.windowMillis()));
+                        limit.account(),
+                        (int) limit.scope(),
+                        ValueLimit.Step.NUMBER,
+                        limit.most(),
+                        limit.windowMillis()));
             }
         }
         isDone = nextSlot >= own.slotLimit();

@@ -91,8 +91,8 @@ public final class QuoteAdmission {
             return admission.deny(from, protect, Reason.OVERLOADED);
         }
         from.throttle.chargeRows(Throttle.Kind.ORDER, shards);
-        recorder.send(ValueLimit.set(
-                protect.account, pair.quote(), protect.quantity, protect.get(OrderField.WINDOW_MILLIS)));
+        recorder.send(
+                ValueLimit.set(protect.account, pair.quote(), protect.quantity, protect.get(OrderField.WINDOW_MILLIS)));
         if (isNew && ShareRule.isCounted(sums.size(), most)) {
             recorder.chargeValueLimit(protect.account, pair.quote(), keyTag);
         }

@@ -82,6 +82,15 @@ public final class Summary {
         figures.put(name, value);
     }
 
+    /** Adds one to a figure that is reported only if it is above zero. */
+    public void count(String name) {
+        addToCount(name, 1);
+    }
+
+    private void addToCount(String name, long more) {
+        figures.merge(name, more, (one, two) -> (Long) one + (Long) two);
+    }
+
     boolean hasFigure(String name) {
         return figures.containsKey(name);
     }
@@ -97,7 +106,13 @@ public final class Summary {
         longestGapNanos = Math.max(longestGapNanos, other.longestGapNanos);
         elapsedNanos = Math.max(elapsedNanos, other.elapsedNanos);
         other.latencies.forEach((name, latency) -> latency(name).add(latency));
-        figures.putAll(other.figures);
+        other.figures.forEach((name, value) -> {
+            if (value instanceof Long count) {
+                addToCount(name, count);
+            } else {
+                figure(name, value);
+            }
+        });
         timeline.add(other.timeline);
     }
 
@@ -133,7 +148,7 @@ public final class Summary {
         for (int left = in.count(); left > 0; left--) {
             String name = in.text();
             if (in.flag()) {
-                figures.merge(name, Long.valueOf(in.text()), (one, two) -> (Long) one + (Long) two);
+                addToCount(name, Long.parseLong(in.text()));
             } else {
                 figures.merge(name, Double.valueOf(in.text()), (one, two) -> Math.max((Double) one, (Double) two));
             }

@@ -9,7 +9,6 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import java.nio.ByteBuffer;
-import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -43,8 +42,6 @@ final class FixClient implements ApiClient {
     /** The gateway starts on a burst while the rest is written. */
     private static final int BYTES_PER_WRITE = 8 << 10;
 
-    private record Sent(long seq, long millis, Open open) {}
-
     private final ApiEndpoints entrance;
     private final ClientContext seat;
     private final List<Address> addresses;
@@ -53,7 +50,6 @@ final class FixClient implements ApiClient {
     private final OpenRequests requests;
     private final ClOrdIds ids;
     private final FixReports reports;
-    private final ArrayDeque<Sent> unanswered = new ArrayDeque<>();
     private final CompletableFuture<Boolean> whenReady = new CompletableFuture<>();
     private final Map<String, CompletableFuture<Boolean>> syncs = new LinkedHashMap<>();
     private final SilenceWatch silence = new SilenceWatch();
@@ -102,16 +98,13 @@ final class FixClient implements ApiClient {
         if (open == null) {
             return false;
         }
-        while (!unanswered.isEmpty() && unanswered.element().open.answered) {
-            unanswered.remove();
-        }
         if (request.action == Action.NEW) {
             ids.onPlaced(request.clientOrderId);
         }
-        Sent sent = new Sent(nextOut++, System.currentTimeMillis(), open);
-        unanswered.add(sent);
+        open.seq = nextOut++;
+        open.sentMillis = System.currentTimeMillis();
         if (loggedOn) {
-            write(sent, false);
+            write(open, false);
         }
         return true;
     }
@@ -288,11 +281,10 @@ final class FixClient implements ApiClient {
     /** Only a cancel or replace may be answered so, when its order's status cannot be had. */
     private Request changeThatIsDenied(Fields reject) {
         long seq = reject.number(FIX44Tags.RefSeqNum, 0, Long.MAX_VALUE);
-        return unanswered.stream()
-                .filter(sent -> sent.seq == seq && sent.open.request.action != Action.NEW)
+        return requests.unanswered()
+                .filter(sent -> sent.seq == seq && sent.request.action != Action.NEW)
                 .findFirst()
                 .orElseThrow(() -> unexpected(reject))
-                .open
                 .request;
     }
 
@@ -310,8 +302,8 @@ final class FixClient implements ApiClient {
 
     private void resend(long first) {
         long next = first;
-        for (Sent sent : unanswered) {
-            if (sent.seq >= next && !sent.open.answered) {
+        for (Open sent : requests.unanswered().toList()) {
+            if (sent.seq >= next) {
                 fillGap(next, sent.seq);
                 write(sent, true);
                 next = sent.seq + 1;
@@ -334,8 +326,8 @@ final class FixClient implements ApiClient {
         }
     }
 
-    private void write(Sent sent, boolean again) {
-        Request request = sent.open.request;
+    private void write(Open sent, boolean again) {
+        Request request = sent.request;
         Markets markets = entrance.markets;
         String type = switch (request.action) {
             case NEW -> "D";
@@ -343,13 +335,13 @@ final class FixClient implements ApiClient {
             case REPLACE -> "G";
             default -> throw new IllegalArgumentException("the FIX client does not send " + request.action);
         };
-        wire.begin(name, Kestrel.TRADING_COMP_ID, type, sent.seq, again ? System.currentTimeMillis() : sent.millis);
+        wire.begin(name, Kestrel.TRADING_COMP_ID, type, sent.seq, again ? System.currentTimeMillis() : sent.sentMillis);
         if (again) {
-            wire.put(FIX44Tags.PossDupFlag, 'Y').putTime(FIX44Tags.OrigSendingTime, sent.millis);
+            wire.put(FIX44Tags.PossDupFlag, 'Y').putTime(FIX44Tags.OrigSendingTime, sent.sentMillis);
         }
         wire.put(FIX44Tags.Account, request.account)
                 .put(FIX44Tags.ClOrdID, ids.name(request.clientOrderId, request.order()));
-        wire.put(FIX44Tags.Symbol, markets.pair(request.pair).name()).putTime(FIX44Tags.TransactTime, sent.millis);
+        wire.put(FIX44Tags.Symbol, markets.pair(request.pair).name()).putTime(FIX44Tags.TransactTime, sent.sentMillis);
         if (request.action == Action.NEW) {
             wire.put(FIX44Tags.Side, request.side == Side.BUY ? '1' : '2')
                     .put(FIX44Tags.TimeInForce, "1341".charAt(request.tif.ordinal()));

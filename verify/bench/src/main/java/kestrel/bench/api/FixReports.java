@@ -10,6 +10,7 @@ import kestrel.client.Markets;
 import kestrel.client.Report;
 import kestrel.fix.wire.Fields;
 import kestrel.protocol.Outcome;
+import kestrel.protocol.Pair;
 import kestrel.protocol.Reason;
 import kestrel.protocol.Removal;
 import kestrel.protocol.Request;
@@ -18,9 +19,47 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads one FIX session's messages as the reports of the binary protocol, for the checker. Its ClOrdIDs are numbers, or {@link ClOrdIds}. */
 public final class FixReports {
+    private static final int RECENT_PAIRS = 1024;
+
+    /** A reused view of part of a value. */
+    private static final class Excerpt implements CharSequence {
+        private CharSequence whole = "";
+        private int from;
+        private int to;
+
+        Excerpt of(CharSequence text, int start, int end) {
+            whole = text;
+            from = start;
+            to = end;
+            return this;
+        }
+
+        @Override
+        public int length() {
+            return to - from;
+        }
+
+        @Override
+        public char charAt(int index) {
+            return whole.charAt(from + index);
+        }
+
+        @Override
+        public CharSequence subSequence(int start, int end) {
+            return whole.subSequence(from + start, from + end);
+        }
+
+        @Override
+        public String toString() {
+            return subSequence(0, length()).toString();
+        }
+    }
+
     private final Markets markets;
     private final ClOrdIds ids;
     private final Consumer<Report> listener;
+    private final @Nullable Pair[] recentPairs = new Pair[RECENT_PAIRS];
+    private final Excerpt detail = new Excerpt();
     private final Report report = new Report();
     private IntFunction<@Nullable CharSequence> message = _ -> null;
     private long account;
@@ -49,7 +88,7 @@ public final class FixReports {
             readCancelReject();
             return;
         }
-        pair = markets.pair(get(FIX44Tags.Symbol).toString()).id();
+        pair = pairNamed(get(FIX44Tags.Symbol));
         char execType = get(FIX44Tags.ExecType).charAt(0);
         if (execType == '8') {
             deny(request());
@@ -116,9 +155,7 @@ public final class FixReports {
         fill.price = markets.ticks(pair, get(FIX44Tags.LastPx));
         fill.quantity = markets.lots(pair, get(FIX44Tags.LastQty));
         fill.tradeSeq = number(FIX44Tags.SecondaryExecID);
-        fill.fee = units(
-                markets.pair(pair).receivedAsset(side),
-                get(FIX44Tags.Commission).toString());
+        fill.fee = units(markets.pair(pair).receivedAsset(side), get(FIX44Tags.Commission));
         fill.maker = get(FIX44Tags.LastLiquidityInd).charAt(0) == '1';
         boolean maker = fill.maker;
         ids.onTraded(order);
@@ -129,7 +166,7 @@ public final class FixReports {
     private void end(long order, Side side, char status) {
         String word = status == '2'
                 ? "FILLED"
-                : CharSequence.compare(get(FIX44Tags.Text), "cancelled") == 0 ? "CANCELLED" : word();
+                : "cancelled".contentEquals(get(FIX44Tags.Text)) ? "CANCELLED" : word();
         Report done = event(Event.DONE, order, side);
         boolean removed = word.equals("MASS_CANCEL") || word.equals("DISCONNECT") || word.equals("OPERATOR");
         done.removal = removed ? Removal.valueOf(word) : word.equals("EXPIRY") ? Removal.EXPIRY : null;
@@ -138,13 +175,13 @@ public final class FixReports {
     }
 
     private void readCancelReject() {
-        pair = markets.pair(detail("symbol=")).id();
+        pair = pairNamed(detail("symbol="));
         if (detail("pair_seq=").isEmpty()) {
             deny(request());
             return;
         }
-        pairSeq = Long.parseLong(detail("pair_seq="));
-        accept(detail("asset=").isEmpty() ? 0 : markets.asset(detail("asset=")).id());
+        pairSeq = Long.parseLong(detail("pair_seq=").toString());
+        accept(detail("asset=").isEmpty() ? 0 : markets.asset(detail("asset=").toString()).id());
         done(request(), null, Outcome.valueOf(word()));
     }
 
@@ -180,20 +217,47 @@ public final class FixReports {
         return report;
     }
 
-    private long units(int asset, String amount) {
-        return amount.isEmpty() || amount.equals("0") ? 0 : markets.units(asset, amount);
+    private long units(int asset, CharSequence amount) {
+        return amount.isEmpty() || "0".contentEquals(amount) ? 0 : markets.units(asset, amount);
     }
 
     /** The first word of Text, as a constant's name. */
     private String word() {
-        return detail("").toUpperCase(Locale.ROOT);
+        return detail("").toString().toUpperCase(Locale.ROOT);
     }
 
-    private String detail(String name) {
-        String text = get(FIX44Tags.Text).toString();
-        int start = text.indexOf(name);
-        int end = text.indexOf(' ', start);
-        return start < 0 ? "" : text.substring(start + name.length(), end < 0 ? text.length() : end);
+    /** What follows the name in Text, up to a space. Empty if the name is not there. */
+    private CharSequence detail(String name) {
+        CharSequence text = get(FIX44Tags.Text);
+        for (int start = 0; start <= text.length() - name.length(); start++) {
+            int matched = 0;
+            while (matched < name.length() && text.charAt(start + matched) == name.charAt(matched)) {
+                matched++;
+            }
+            if (matched == name.length()) {
+                int end = start + matched;
+                while (end < text.length() && text.charAt(end) != ' ') {
+                    end++;
+                }
+                return detail.of(text, start + matched, end);
+            }
+        }
+        return detail.of(text, 0, 0);
+    }
+
+    /** As {@link Markets#pair(String)}, without making a string. */
+    private int pairNamed(CharSequence name) {
+        int hash = 0;
+        for (int i = 0; i < name.length(); i++) {
+            hash = 31 * hash + name.charAt(i);
+        }
+        int slot = hash & (RECENT_PAIRS - 1);
+        Pair known = recentPairs[slot];
+        if (known == null || !known.name().contentEquals(name)) {
+            known = markets.pair(name.toString());
+            recentPairs[slot] = known;
+        }
+        return known.id();
     }
 
     private static int indexOf(char wanted, CharSequence text, int from) {

@@ -49,6 +49,8 @@ final class HttpClient extends StreamClient {
 
     @Override
     void onOffered(Open open) {
+        // The stream may end it before its post is answered.
+        open.isKept = true;
         Open earlier = lastOfOrder.put(open.order(), open);
         if (earlier == null) {
             pool.submit(new Post(open));

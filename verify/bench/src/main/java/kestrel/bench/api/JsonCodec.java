@@ -2,6 +2,7 @@ package kestrel.bench.api;
 
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.Stream;
 import kestrel.client.Event;
 import kestrel.client.Markets;
 import kestrel.client.Report;
@@ -12,6 +13,7 @@ import kestrel.protocol.Pair;
 import kestrel.protocol.Reason;
 import kestrel.protocol.Request;
 import kestrel.protocol.Side;
+import kestrel.protocol.TimeInForce;
 import kestrel.protocol.Words;
 import kestrel.protocol.funds.Balance;
 import org.agrona.collections.Long2ObjectHashMap;
@@ -26,6 +28,8 @@ final class JsonCodec {
     private static final Long2ObjectHashMap<Side> SIDES = byWord(Side.values());
     private static final Long2ObjectHashMap<Reason> REASONS = byWord(Reason.values());
     private static final Long2ObjectHashMap<Outcome> OUTCOMES = byWord(Outcome.values());
+
+    private static final List<String> TIFS = Stream.of(TimeInForce.values()).map(Words::of).toList();
 
     private static final Long2ObjectHashMap<Name> NAMES = byWord(Name.values());
     private static final Long2ObjectHashMap<Liquidity> LIQUIDITIES = byWord(Liquidity.values());
@@ -83,7 +87,7 @@ final class JsonCodec {
             out.ascii(request.side == Side.BUY ? ",\"side\":\"buy\"" : ",\"side\":\"sell\"");
             out.ascii(request.market ? ",\"type\":\"market\"" : "")
                     .ascii(",\"tif\":\"")
-                    .ascii(Words.of(request.tif))
+                    .ascii(TIFS.get(request.tif.ordinal()))
                     .put('"');
         } else {
             out.ascii(",\"target_client_order_id\":").number(request.target);

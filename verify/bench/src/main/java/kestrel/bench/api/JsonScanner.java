@@ -2,8 +2,11 @@ package kestrel.bench.api;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
+import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Function;
+import kestrel.protocol.Bytes;
 import org.agrona.collections.Long2ObjectHashMap;
 
 /**
@@ -12,6 +15,7 @@ import org.agrona.collections.Long2ObjectHashMap;
  */
 final class JsonScanner {
     private static final long HASH_FACTOR = 0x9E3779B97F4A7C15L;
+    private static final long EACH_BYTE = 0x0101_0101_0101_0101L;
 
     /** Part of a message, valid until the scanner is given the next. */
     static final class Text implements CharSequence {
@@ -94,19 +98,24 @@ final class JsonScanner {
     /** Reads a string with no escapes, and returns its hash. */
     long word() {
         long hash = 0;
-        int i = at + 1;
-        for (; json[i] != '"'; i++) {
-            hash = (hash + json[i]) * HASH_FACTOR;
+        for (int i = at + 1; ; i += Long.BYTES) {
+            long eight = eightAt(i);
+            int length = bytesBeforeQuote(eight);
+            if (length < Long.BYTES) {
+                at = i + length + 1;
+                return mix(hash, eight & ~(-1L << (length * Byte.SIZE)));
+            }
+            hash = mix(hash, eight);
         }
-        at = i + 1;
-        return hash;
     }
 
     long number() {
         long value = 0;
-        for (; json[at] >= '0' && json[at] <= '9'; at++) {
-            value = value * 10 + (json[at] - '0');
+        int i = at;
+        for (int digit; (digit = json[i] - '0') >= 0 && digit <= 9; i++) {
+            value = value * 10 + digit;
         }
+        at = i;
         return value;
     }
 
@@ -131,10 +140,27 @@ final class JsonScanner {
 
     /** A gateway escapes a quote by its code, so the next one ends the string. */
     private void skipString() {
+        int length = Long.BYTES;
         int i = at + 1;
-        while (json[i] != '"') {
-            i++;
+        for (; length == Long.BYTES; i += length) {
+            length = bytesBeforeQuote(eightAt(i));
         }
         at = i + 1;
+    }
+
+    /** The first in the lowest byte. Those beyond the array are zero, but the first must lie in it. */
+    private long eightAt(int index) {
+        return index + Long.BYTES <= json.length
+                ? Bytes.getLong(json, index)
+                : Bytes.getLong(Arrays.copyOfRange(json, Objects.checkIndex(index, json.length), index + Long.BYTES), 0);
+    }
+
+    private static int bytesBeforeQuote(long eight) {
+        long zeroAtQuote = eight ^ (EACH_BYTE * '"');
+        return Long.numberOfTrailingZeros((zeroAtQuote - EACH_BYTE) & ~zeroAtQuote & (EACH_BYTE << 7)) / Byte.SIZE;
+    }
+
+    private static long mix(long hash, long eight) {
+        return Long.rotateLeft((hash + eight) * HASH_FACTOR, Integer.SIZE);
     }
 }

@@ -2,10 +2,12 @@ package kestrel.bench.api;
 
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import kestrel.bench.api.OpenRequests.Open;
 import kestrel.client.Event;
 import kestrel.client.Report;
 import kestrel.client.TextBuffer;
+import kestrel.protocol.Action;
 import kestrel.protocol.Words;
 import kestrel.protocol.funds.Balance;
 
@@ -14,6 +16,11 @@ final class WebSocketClient extends StreamClient {
     /** The gateway starts on a burst while the rest is written. */
     private static final int FULL_MESSAGE_BYTES = 8 * 1024;
 
+    private static final List<String> OPENINGS = Stream.of(Action.values())
+            .map(action -> "{\"op\":\"" + Words.of(action) + "\",")
+            .toList();
+
+    private final Runnable flush = this::flush;
     private final TextBuffer batch = new TextBuffer(1024);
 
     WebSocketClient(ApiEndpoints endpoints, ClientContext clientContext) {
@@ -28,11 +35,9 @@ final class WebSocketClient extends StreamClient {
     @Override
     public void onReady() {
         batch.clear();
-        for (Open open : requests.all()) {
-            if (!open.answered) {
-                open.inDoubt = true;
-                onOffered(open);
-            }
+        for (Open open : requests.unanswered().toList()) {
+            open.inDoubt = true;
+            onOffered(open);
         }
     }
 
@@ -56,12 +61,9 @@ final class WebSocketClient extends StreamClient {
             return;
         }
         if (batch.size() == 0) {
-            clientContext.endOfTurn().execute(this::flush);
+            clientContext.endOfTurn().execute(flush);
         }
-        batch.put(batch.size() == 0 ? '[' : ',')
-                .ascii("{\"op\":\"")
-                .ascii(Words.of(open.request.action))
-                .ascii("\",");
+        batch.put(batch.size() == 0 ? '[' : ',').ascii(OPENINGS.get(open.request.action.ordinal()));
         batch.ascii(open.inDoubt && !open.request.cancels() ? "\"resent\":true," : "");
         codec.write(open.request, batch);
         if (batch.size() >= FULL_MESSAGE_BYTES) {

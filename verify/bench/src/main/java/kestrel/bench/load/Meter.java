@@ -8,8 +8,10 @@ import kestrel.bench.Latency;
 import kestrel.bench.Summary;
 import kestrel.bench.api.ApiKind;
 import kestrel.protocol.Action;
+import kestrel.protocol.Reason;
 import kestrel.protocol.Request;
 import kestrel.protocol.Words;
+import org.jspecify.annotations.Nullable;
 
 /** Times one sender's requests, from when each was due. Only those due after the warm-up count. */
 final class Meter {
@@ -84,8 +86,9 @@ final class Meter {
         }
     }
 
-    void rejected(long flight, int pair, long nowNanos) {
+    void rejected(long flight, int pair, @Nullable Reason reason, long nowNanos) {
         if (isMeasured(flight)) {
+            summary.count("rejected_" + (reason == null ? "unknown" : Words.of(reason)));
             summary.rejected();
             gaps.dropped(pair, nowNanos);
         }

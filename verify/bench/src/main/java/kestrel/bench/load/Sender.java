@@ -355,7 +355,7 @@ final class Sender implements Agent, ReportListener, Outboxes.Outlet {
             }
             // The checker counts an unknown fate as a violation.
             case REJECTED, UNKNOWN -> {
-                meter.rejected(flight, report.pair, nowNanos);
+                meter.rejected(flight, report.pair, report.reason, nowNanos);
                 end(flight);
             }
             case REVERSAL, PULLED, TRIGGERED ->

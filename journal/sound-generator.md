@@ -10,11 +10,11 @@ So a run could not tell the venue's collapse from the generator's. On one host, 
 | Generators send FIX | The ledger knows a FIX order by a hash, so each generator now tells the director which of its orders traded. Funding precedes the logons, so the check's lines open before either | |
 | A queue for each connection (`Outboxes`) | Traders do not wait for each other | Nothing in calm, where no connection is full. Under overload the wait moves from `send_lag` into the slow connection's own latency |
 | One rule for silence (`SilenceWatch`) | FIX left after 1.2 s, always. WebSocket waited longer after each move, and for ever after | A silent gateway is left after 0.55 s and not 1.2, so **0.65 s of any gain in a FIX gap after a silent failure is the generator's.** A kill is not affected |
-| With ten senders or more, market makers are dealt to the APIs | Each such sender has one maker, at the start of its range, so all ten went to the binary API | `all` keeps its shares: 58, 19, 19 and 4% were counted. The earlier runs with 100,000 connections had no maker on a WebSocket, and so were easier |
+| With ten senders or more, market makers are dealt to the APIs | Each such sender has one maker, at the start of its range, so all ten went to the binary API | `all` keeps its shares: 58, 19, 19 and 4% were counted. By reading, the earlier runs with 100,000 connections had no maker on a WebSocket |
 | `longest_backlog_ms`, `results_by_second`, each API's latency, rejections by reason | The time until a backlog has gone was read from progress lines, five seconds apart | |
 | Open requests are pooled, and JSON is scanned eight bytes at a time | To make a message cheaper | Below |
 
-A FIX session of a crowd had its gateway's number for a name, so a market maker's clashed with another's. It now has its own.
+By reading, a market maker's FIX session in a crowd had the name of another's, since both came from the gateway's number. Each now has its own.
 
 ## What a message costs a sender
 

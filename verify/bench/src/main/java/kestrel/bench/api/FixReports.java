@@ -164,9 +164,7 @@ public final class FixReports {
     }
 
     private void end(long order, Side side, char status) {
-        String word = status == '2'
-                ? "FILLED"
-                : "cancelled".contentEquals(get(FIX44Tags.Text)) ? "CANCELLED" : word();
+        String word = status == '2' ? "FILLED" : "cancelled".contentEquals(get(FIX44Tags.Text)) ? "CANCELLED" : word();
         Report done = event(Event.DONE, order, side);
         boolean removed = word.equals("MASS_CANCEL") || word.equals("DISCONNECT") || word.equals("OPERATOR");
         done.removal = removed ? Removal.valueOf(word) : word.equals("EXPIRY") ? Removal.EXPIRY : null;
@@ -181,7 +179,10 @@ public final class FixReports {
             return;
         }
         pairSeq = Long.parseLong(detail("pair_seq=").toString());
-        accept(detail("asset=").isEmpty() ? 0 : markets.asset(detail("asset=").toString()).id());
+        accept(
+                detail("asset=").isEmpty()
+                        ? 0
+                        : markets.asset(detail("asset=").toString()).id());
         done(request(), null, Outcome.valueOf(word()));
     }
 

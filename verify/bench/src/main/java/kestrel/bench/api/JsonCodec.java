@@ -29,7 +29,8 @@ final class JsonCodec {
     private static final Long2ObjectHashMap<Reason> REASONS = byWord(Reason.values());
     private static final Long2ObjectHashMap<Outcome> OUTCOMES = byWord(Outcome.values());
 
-    private static final List<String> TIFS = Stream.of(TimeInForce.values()).map(Words::of).toList();
+    private static final List<String> TIFS =
+            Stream.of(TimeInForce.values()).map(Words::of).toList();
 
     private static final Long2ObjectHashMap<Name> NAMES = byWord(Name.values());
     private static final Long2ObjectHashMap<Liquidity> LIQUIDITIES = byWord(Liquidity.values());

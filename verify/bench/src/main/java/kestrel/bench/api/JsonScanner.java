@@ -152,7 +152,8 @@ final class JsonScanner {
     private long eightAt(int index) {
         return index + Long.BYTES <= json.length
                 ? Bytes.getLong(json, index)
-                : Bytes.getLong(Arrays.copyOfRange(json, Objects.checkIndex(index, json.length), index + Long.BYTES), 0);
+                : Bytes.getLong(
+                        Arrays.copyOfRange(json, Objects.checkIndex(index, json.length), index + Long.BYTES), 0);
     }
 
     private static int bytesBeforeQuote(long eight) {

@@ -5,6 +5,12 @@ import java.util.List;
 
 /** An open file. See {@link Disk} for what is durable when. */
 public interface DiskFile extends AutoCloseable {
+    /**
+     * What background work moves in one trip to the device, for which a log's sync may have to wait. A trip costs about as much as
+     * 200 KB do, so smaller pieces only keep the device busy for longer. See journal/sharing-a-disk.md.
+     */
+    int PIECE_BYTES = 256 * 1024;
+
     long size();
 
     /** Returns the bytes read, which are fewer than {@code length} only at the end of the file. */

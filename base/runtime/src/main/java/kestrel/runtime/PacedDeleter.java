@@ -17,11 +17,23 @@ import org.jspecify.annotations.Nullable;
  */
 final class PacedDeleter {
     static final long LEAST_PIECE_BYTES = 1 << 20;
-    /** A piece is this part of all that waits, so that any backlog shrinks within seconds. */
-    private static final int PIECES = 32;
+    /** All that waits would be gone after this long at the present pace, so any backlog shrinks within seconds. */
+    private static final long BACKLOG_NANOS = 6_400_000_000L;
 
     private static final int MAX_FILES = 128;
-    private static final long MEAN_GAP_NANOS = 200_000_000;
+    private static final long LONGEST_GAP_NANOS = 200_000_000;
+    private static final long SHORTEST_GAP_NANOS = 20_000_000;
+
+    /** The next piece, and the mean wait before it. */
+    record Step(long bytes, long gapNanos) {
+        /** A backlog first brings the pieces closer together, and makes them larger only when that is not enough. */
+        static Step forBacklog(long waitingBytes) {
+            long leastPieces = Math.max(1, waitingBytes / LEAST_PIECE_BYTES);
+            return new Step(
+                    Math.max(LEAST_PIECE_BYTES, waitingBytes / (BACKLOG_NANOS / SHORTEST_GAP_NANOS)),
+                    Math.clamp(BACKLOG_NANOS / leastPieces, SHORTEST_GAP_NANOS, LONGEST_GAP_NANOS));
+        }
+    }
 
     private final ArrayDeque<FileChannel> waiting = new ArrayDeque<>();
     private long waitingBytes;
@@ -79,9 +91,10 @@ final class PacedDeleter {
         long size = file.size();
         try {
             while (size > 0) {
+                Step step = nextStep();
                 // Processes that share a device often delete at the same moment.
-                LockSupport.parkNanos(ThreadLocalRandom.current().nextLong(2 * MEAN_GAP_NANOS));
-                long piece = Math.min(size, pieceBytes());
+                LockSupport.parkNanos(ThreadLocalRandom.current().nextLong(2 * step.gapNanos));
+                long piece = Math.min(size, step.bytes);
                 size -= piece;
                 freed(piece);
                 // Without the sync, the journal would gather many pieces and free them together.
@@ -92,8 +105,8 @@ final class PacedDeleter {
         }
     }
 
-    private synchronized long pieceBytes() {
-        return Math.max(LEAST_PIECE_BYTES, waitingBytes / PIECES);
+    private synchronized Step nextStep() {
+        return Step.forBacklog(waitingBytes);
     }
 
     private synchronized void freed(long bytes) {

@@ -1,6 +1,7 @@
 package kestrel.runtime;
 
 import java.util.Set;
+import kestrel.platform.DiskFile;
 
 /**
  * Says when a thread uses the device in small pieces, one at a time. Left to itself, Linux reads ahead and writes back by the
@@ -8,7 +9,8 @@ import java.util.Set;
  * of a thread's time, and one with a backlog goes at full speed for the rest.
  */
 final class PacedIo {
-    static final int PIECE_BYTES = 64 * 1024;
+    /** With room for what callers add to a piece, such as a checksum, which would otherwise be a trip of its own. */
+    static final int PIECE_BYTES = DiskFile.PIECE_BYTES + 4096;
 
     /** The workers beside the archive's that check and index logs while orders flow. Some of their work is waited for. */
     private static final Set<String> THREADS =

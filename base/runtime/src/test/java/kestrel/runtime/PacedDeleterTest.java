@@ -16,6 +16,13 @@ class PacedDeleterTest {
     private static final int SIZE = (int) PacedDeleter.LEAST_PIECE_BYTES * 3 / 2;
 
     @Test
+    void aBacklogQuickensThePiecesBeforeItEnlargesThem() {
+        assertThat(PacedDeleter.Step.forBacklog(2 << 20)).isEqualTo(new PacedDeleter.Step(1 << 20, 200_000_000));
+        assertThat(PacedDeleter.Step.forBacklog(256 << 20)).isEqualTo(new PacedDeleter.Step(1 << 20, 25_000_000));
+        assertThat(PacedDeleter.Step.forBacklog(3200L << 20)).isEqualTo(new PacedDeleter.Step(10 << 20, 20_000_000));
+    }
+
+    @Test
     void namesGoAtOnceAndSpaceLaterButAFileWithAnotherNameKeepsItsContents(@TempDir Path folder)
             throws IOException, InterruptedException {
         FolderDisk disk = new FolderDisk(folder);

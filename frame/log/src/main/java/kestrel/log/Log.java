@@ -240,7 +240,7 @@ public final class Log {
         }
         if (!preparing
                 && spares.needsOne()
-                && end - preparedAt >= Math.min(Spares.PIECE_BYTES, options.segmentBytes()) * 2 / 3) {
+                && end - preparedAt >= Math.min(DiskFile.PIECE_BYTES, options.segmentBytes()) * 2 / 3) {
             preparing = true;
             preparedAt = end;
             long used = end - openSegments.getLast().position();

@@ -12,8 +12,6 @@ import org.jspecify.annotations.Nullable;
 /** A file written once: a preamble, then records of length, bytes and a checksum chained to the record before. */
 public final class RecordFile implements AutoCloseable {
     private static final String PARTIAL = ".partial";
-    /** A log's sync can wait behind one such write. */
-    private static final int PIECE_BYTES = 64 * 1024;
 
     private final DiskFile file;
     private Encoder buffer = new Encoder();
@@ -101,7 +99,7 @@ public final class RecordFile implements AutoCloseable {
         buffer.i32(chain);
         unwritten.raw(buffer.array(), Integer.BYTES, buffer.size() - Integer.BYTES);
         // Whole pieces need no padding, so the file's size stays exact.
-        write(direct, unwritten.size() / PIECE_BYTES * PIECE_BYTES);
+        write(direct, unwritten.size() / DiskFile.PIECE_BYTES * DiskFile.PIECE_BYTES);
     }
 
     /** The next record, valid until the next call. */

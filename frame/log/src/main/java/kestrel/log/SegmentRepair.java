@@ -51,7 +51,7 @@ final class SegmentRepair {
             segments.beginDurably(at);
             return;
         }
-        byte[] piece = new byte[Spares.PIECE_BYTES];
+        byte[] piece = new byte[DiskFile.PIECE_BYTES];
         try (DiskFile from = folder.disk().open(segments.path(start));
                 DiskFile to = folder.disk().create(folder.file(SPLITTING))) {
             segments.writeHeader(to, at);

@@ -44,17 +44,19 @@ final class SegmentWriter {
     }
 
     /**
-     * Each write waits its turn at the device. So the pieces that a sync waits for are gathered, or a log that is behind would
-     * get no more for each turn than background work does. Others stay small, since they are in the way of such a sync.
+     * Each write waits its turn at the device. So all the pieces that a sync waits for are gathered, or a log that is behind would
+     * get no more for each turn than background work does. Other writes are background work themselves.
      */
     synchronized void write(List<Piece> pieces, boolean thenSync) {
         for (int next = 0; next < pieces.size(); ) {
             Piece first = pieces.get(next);
             List<ByteBuffer> parts = new ArrayList<>(2);
+            long room = thenSync ? Long.MAX_VALUE : DiskFile.PIECE_BYTES;
             do {
                 Piece piece = pieces.get(next++);
                 parts.add(ByteBuffer.wrap(piece.bytes(), piece.offset(), piece.length()));
-            } while (thenSync && next < pieces.size() && pieces.get(next - 1).isFollowedBy(pieces.get(next)));
+                room -= piece.length();
+            } while (next < pieces.size() && pieces.get(next).length() <= room && pieces.get(next - 1).isFollowedBy(pieces.get(next)));
             long offset =
                     Segments.HEADER_BYTES + first.position() - first.segment().position();
             fileFor(first.segment()).writeGathered(offset, parts);

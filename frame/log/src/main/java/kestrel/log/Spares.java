@@ -10,9 +10,8 @@ import org.jspecify.annotations.Nullable;
  * blocks. Trimmed segments are recycled into it. One thread adds files and another takes them.
  */
 final class Spares {
-    static final int PIECE_BYTES = 64 * 1024;
     private static final String SUFFIX = ".spare";
-    private static final byte[] ZEROS = new byte[PIECE_BYTES];
+    private static final byte[] ZEROS = new byte[DiskFile.PIECE_BYTES];
 
     private final Folder folder;
     private final LogOptions options;

@@ -11,7 +11,7 @@ import kestrel.simworld.SimDisk;
 import org.junit.jupiter.api.Test;
 
 class GatheredWritesTest {
-    private static final LogOptions SMALL_BLOCKS = new LogOptions(4096, 1024, 0);
+    private static final LogOptions SMALL_BLOCKS = new LogOptions(1 << 20, 1 << 18, 0);
 
     private final SimDisk disk = new SimDisk(new SplittableRandom(1));
     private final ManualWorker worker = new ManualWorker();
@@ -25,7 +25,7 @@ class GatheredWritesTest {
 
     @Test
     void aBacklogThatASyncWaitsForTakesOneWriteForEachSegment() {
-        appendUpTo(10_000);
+        appendUpTo(2_500_000);
         log.flush();
         worker.finish();
 
@@ -35,12 +35,12 @@ class GatheredWritesTest {
     }
 
     @Test
-    void entriesThatNobodyWaitsForGoABlockAtATime() {
-        appendUpTo(3000);
+    void entriesThatNobodyWaitsForGoAPieceAtATime() {
+        appendUpTo(DiskFile.PIECE_BYTES * 7 / 2);
         log.spill();
         worker.finish();
 
-        assertThat(writes).isGreaterThanOrEqualTo(3000 / 512);
+        assertThat(writes).isEqualTo(4);
     }
 
     private void appendUpTo(long position) {

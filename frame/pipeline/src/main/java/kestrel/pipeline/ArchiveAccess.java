@@ -76,7 +76,7 @@ record ArchiveAccess(
                 () -> {
                     Segments files = archive.relisted();
                     Remains remains = Remains.after(cursor.position(), files, log.segments());
-                    boolean lacks = !files.readAfter(cursor, Long.MAX_VALUE, ArchiveCopier.PIECE_BYTES, scratch)
+                    boolean lacks = !files.readAfter(cursor, Long.MAX_VALUE, PIECE_BYTES, scratch)
                             && (kind != ArchiveKind.LEDGER || archive.exists())
                             && guard.mayWrite(0);
                     return lacks && remains != null ? new Lack(remains, owed.apply(remains)) : null;

@@ -15,6 +15,7 @@ import kestrel.log.Cursor;
 import kestrel.log.Log;
 import kestrel.log.Segments;
 import kestrel.platform.Agent;
+import kestrel.platform.DiskFile;
 import kestrel.platform.RarePath;
 import org.jspecify.annotations.Nullable;
 
@@ -28,8 +29,6 @@ final class ArchiveCopier {
     private static final long SHARD_VISIT_NANOS = 30 * VISIT_NANOS;
     /** The archive's checks also survey it, but may be days apart. */
     private static final long SURVEY_NANOS = 360 * VISIT_NANOS;
-    /** A sealed segment is copied and synced in pieces of this size, and a log's sync can wait behind one. */
-    static final int PIECE_BYTES = 64 * 1024;
 
     /** A shorter stretch costs so little that each replica of the log does all the work itself. See {@link ArchiveTurns}. */
     private static final long LEAST_SHARED_BYTES = 1 << 20;
@@ -107,7 +106,7 @@ final class ArchiveCopier {
         turns = new ArchiveTurns(archive);
         kind = ArchiveKind.of(store.service());
         isLedger = kind == ArchiveKind.LEDGER;
-        scratch = new Block(isLedger ? PIECE_BYTES : ArchiveReader.READ_BYTES);
+        scratch = new Block(DiskFile.PIECE_BYTES);
     }
 
     /** Of the last try. */

@@ -58,7 +58,7 @@ final class Archiver {
         ArchiveGuard guard = new ArchiveGuard(archive, host.archiveVisits, forGood ? stored : null, isLedger);
         scrubber = new ArchiveScrubber(host, store, archive, guard, marks, landmarks, this::policy, this::doubt);
         copier = new ArchiveCopier(host, store, archive, guard, scrubber, landmarks, this::policy);
-        access = new ArchiveAccess(host, archive, guard, scrubber, kind, new Block(ArchiveCopier.PIECE_BYTES));
+        access = new ArchiveAccess(host, archive, guard, scrubber, kind, new Block(ArchiveAccess.PIECE_BYTES));
     }
 
     /** Before the log is opened. It blocks. */

@@ -17,6 +17,8 @@ import org.jspecify.annotations.Nullable;
  */
 record ArchiveAccess(
         Host host, Archive archive, ArchiveGuard guard, ArchiveScrubber scrubber, ArchiveKind kind, Block scratch) {
+    static final int PIECE_BYTES = 64 * 1024;
+
     record Lack(Remains remains, @Nullable OwedGap owed) {
         void write(Encoder out) {
             remains.write(out);

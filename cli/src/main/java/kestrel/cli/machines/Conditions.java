@@ -14,9 +14,17 @@ import kestrel.protocol.funds.RequestRun;
  * @param sessions how many the accounts are dealt to, as in a crowd
  * @param uncommitted how many batches could be undone
  * @param isInSnapshot whether a snapshot has just begun in every turn, and so has yet to sweep any row
+ * @param storedBytes what each request adds to its session's store, as a FIX request adds 74
  */
 record Conditions(
-        String api, int rate, int run, int sessions, int uncommitted, boolean isInSnapshot, boolean hasSpareThread) {
+        String api,
+        int rate,
+        int run,
+        int sessions,
+        int uncommitted,
+        boolean isInSnapshot,
+        boolean hasSpareThread,
+        int storedBytes) {
     static Conditions parse(String text) {
         List<String> parts = List.of(text.split(":", -1));
         Map<String, Integer> values = new HashMap<>(Map.of(
@@ -31,6 +39,8 @@ record Conditions(
                 "snapshot",
                 0,
                 "spare",
+                0,
+                "stored",
                 0));
         for (String part : parts.subList(1, parts.size())) {
             String[] sides = part.split("=", -1);
@@ -45,6 +55,7 @@ record Conditions(
                 values.getOrDefault("sessions", 0),
                 values.getOrDefault("uncommitted", 0),
                 values.getOrDefault("snapshot", 0) != 0,
-                values.getOrDefault("spare", 0) != 0);
+                values.getOrDefault("spare", 0) != 0,
+                values.getOrDefault("stored", 0));
     }
 }

@@ -17,6 +17,7 @@ final class ChannelFile implements DiskFile {
 
     private final Path path;
     private final FileChannel channel;
+    private final FileDevice device;
     private final boolean syncs;
     private final boolean zeroesUnreadable;
 
@@ -24,6 +25,7 @@ final class ChannelFile implements DiskFile {
         this.zeroesUnreadable = zeroesUnreadable;
         this.syncs = syncs;
         this.path = path;
+        device = new FileDevice(path);
         this.channel = channel;
     }
 
@@ -57,13 +59,21 @@ final class ChannelFile implements DiskFile {
 
     private int readPiece(ByteBuffer piece, long position, int wanted) throws IOException {
         PacedIo gentle = PacedIo.ofThisThread();
-        if (!syncs || !gentle.applies(System.nanoTime())) {
+        if (!isGentle(gentle, wanted)) {
             return read(piece.clear().limit(Math.min(wanted, PIECE_BYTES)), position);
         }
-        PageCache.fetch(path, position, Math.min(wanted, PacedIo.PIECE_BYTES));
-        int count = read(piece.clear().limit(Math.min(wanted, PacedIo.PIECE_BYTES)), position);
+        int length = Math.min(wanted, PacedIo.PIECE_BYTES);
+        int count = device.inTurn(length, () -> {
+            PageCache.fetch(path, position, length);
+            return read(piece.clear().limit(length), position);
+        });
         gentle.onDone(System.nanoTime());
         return count;
+    }
+
+    /** Beside a busy funds log, even a thread with a backlog keeps to pieces. */
+    private boolean isGentle(PacedIo gentle, int bytes) {
+        return syncs && (gentle.applies(System.nanoTime()) || device.isContended(bytes));
     }
 
     private int read(ByteBuffer piece, long position) throws IOException {
@@ -98,19 +108,25 @@ final class ChannelFile implements DiskFile {
         ByteBuffer piece = PIECE.get();
         PacedIo gentle = PacedIo.ofThisThread();
         for (int done = 0; done < length; ) {
-            boolean gently = syncs && length > PAGE_BYTES && gentle.applies(System.nanoTime());
+            boolean gently = length > PAGE_BYTES && isGentle(gentle, length);
             piece.clear()
                     .put(bytes, offset + done, Math.min(length - done, gently ? PacedIo.PIECE_BYTES : PIECE_BYTES))
                     .flip();
             int count = channel.write(piece, position + done);
             if (gently) {
-                if (!PageCache.writeBack(path, position + done, count)) {
-                    sync();
-                }
+                long start = position + done;
+                device.inTurn(count, () -> writeBack(start, count));
                 gentle.onDone(System.nanoTime());
             }
             done += count;
         }
+    }
+
+    private int writeBack(long position, int count) {
+        if (!PageCache.writeBack(path, position, count)) {
+            sync();
+        }
+        return count;
     }
 
     /** To change a part of a page the kernel first reads it, so only a write of the whole page reaches a bad sector. */

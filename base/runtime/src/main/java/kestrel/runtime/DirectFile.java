@@ -28,10 +28,14 @@ final class DirectFile implements DiskFile {
     private final FileChannel channel;
     private final DiskFile buffered;
     private final byte[] lastBlock = new byte[BLOCK_BYTES];
+    private final FileDevice device;
     private long end = -1;
+    private boolean isSynced = true;
+    private long writtenSinceNanos;
 
     private DirectFile(Path path, FileChannel channel, DiskFile buffered) {
         this.path = path;
+        device = new FileDevice(path);
         this.channel = channel;
         this.buffered = buffered;
     }
@@ -88,6 +92,10 @@ final class DirectFile implements DiskFile {
     }
 
     private void write(long position, List<ByteBuffer> parts, ByteBuffer buffer) {
+        if (isSynced) {
+            isSynced = false;
+            writtenSinceNanos = System.nanoTime();
+        }
         int before = (int) (position % BLOCK_BYTES);
         if (position != end) {
             Arrays.fill(lastBlock, buffered.read(position - before, lastBlock, 0, before), before, (byte) 0);
@@ -127,6 +135,10 @@ final class DirectFile implements DiskFile {
     @Override
     public void sync() {
         buffered.sync();
+        if (!isSynced) {
+            isSynced = true;
+            device.onSynced(writtenSinceNanos);
+        }
     }
 
     @Override
@@ -146,7 +158,7 @@ final class DirectFile implements DiskFile {
     private void writeFully(ByteBuffer buffer, long position) {
         try {
             while (buffer.hasRemaining()) {
-                channel.write(buffer, position + buffer.position());
+                device.inTurn(buffer.remaining(), () -> channel.write(buffer, position + buffer.position()));
             }
         } catch (IOException e) {
             throw FolderDisk.failed("write", path, e);

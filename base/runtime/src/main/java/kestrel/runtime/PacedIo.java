@@ -51,6 +51,6 @@ final class PacedIo {
 
     /** For the piece that followed the last {@link #applies}. */
     void onDone(long nowNanos) {
-        creditNanos -= nowNanos - earnedAtNanos;
+        creditNanos = Math.max(-mostCreditNanos, creditNanos - (nowNanos - earnedAtNanos));
     }
 }

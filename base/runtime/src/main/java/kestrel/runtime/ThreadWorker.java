@@ -28,7 +28,7 @@ final class ThreadWorker implements Worker {
                 new LinkedBlockingQueue<>(),
                 Thread.ofPlatform().name(name).daemon().factory());
         // Started later, the thread would inherit a core that the loop has to itself.
-        executor.execute(() -> {});
+        executor.execute(urgent ? SyncTimes::watchThisThread : () -> {});
     }
 
     @Override

@@ -1,7 +1,10 @@
 package kestrel.client;
 
 import java.math.BigDecimal;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
 import kestrel.protocol.Listing;
 
 /**
@@ -21,16 +24,22 @@ public record Step(BigDecimal size, long unscaled, int scale) {
 
     /** By asset id. */
     public static List<Step> units(Listing listing) {
-        return listing.assets().stream().map(asset -> of(asset.amount(1))).toList();
+        return shared(listing.assets().stream().map(asset -> asset.amount(1)));
     }
 
     /** By pair id. */
     public static List<Step> ticks(Listing listing) {
-        return listing.pairs().stream().map(pair -> of(listing.tickSize(pair))).toList();
+        return shared(listing.pairs().stream().map(listing::tickSize));
     }
 
     /** By pair id. */
     public static List<Step> lots(Listing listing) {
-        return listing.pairs().stream().map(pair -> of(listing.lotSize(pair))).toList();
+        return shared(listing.pairs().stream().map(listing::lotSize));
+    }
+
+    /** Thousands of pairs have a few sizes between them, which so stay in the processor's cache. */
+    private static List<Step> shared(Stream<BigDecimal> sizes) {
+        Map<BigDecimal, Step> known = new HashMap<>();
+        return sizes.map(size -> known.computeIfAbsent(size, Step::of)).toList();
     }
 }

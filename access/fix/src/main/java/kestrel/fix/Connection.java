@@ -210,7 +210,7 @@ public final class Connection {
             open.prepare(run);
         }
         UsualMessage message = run.next();
-        boolean isTaken = open.onUsual(message, run);
+        boolean isTaken = open.onUsual(message);
         if (isTaken) {
             framer.pass(message);
         }

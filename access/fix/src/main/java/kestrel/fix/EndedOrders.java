@@ -14,6 +14,14 @@ final class EndedOrders {
     /** A sweep can end very many orders ahead of their cancels. */
     private static final int ORDERS_PER_MAP = 1 << 16;
 
+    /** So many orders enter the map together, so that their cache misses overlap. */
+    private static final int GROUP = 32;
+
+    /** The key and the status of each order that has yet to enter the map. */
+    private long[] waiting = {};
+
+    private int waitingWords;
+
     // By a hash of account and id.
     private Long2LongHashMap newer = new Long2LongHashMap(UNKNOWN);
     private Long2LongHashMap older = new Long2LongHashMap(UNKNOWN);
@@ -23,17 +31,19 @@ final class EndedOrders {
         if (!Execution.isFinal(report.status) || !report.isOfEvent() || report.level) {
             return;
         }
-        if (newer.size() == ORDERS_PER_MAP) {
-            Long2LongHashMap spare = older;
-            older = newer;
-            newer = spare;
-            newer.clear();
+        if (waiting.length == 0) {
+            waiting = new long[2 * GROUP];
         }
-        newer.put(hashOf(report.account, report.orderId), report.status);
+        waiting[waitingWords++] = hashOf(report.account, report.orderId);
+        waiting[waitingWords++] = report.status;
+        if (waitingWords == waiting.length) {
+            enterWaiting();
+        }
     }
 
     /** Its OrdStatus, or {@link #UNKNOWN}. */
     char statusOf(long account, long id) {
+        enterWaiting();
         long status = newer.get(hashOf(account, id));
         return (char) (status == UNKNOWN ? older.get(hashOf(account, id)) : status);
     }
@@ -43,8 +53,22 @@ final class EndedOrders {
     }
 
     void clear() {
+        waitingWords = 0;
         newer = new Long2LongHashMap(UNKNOWN);
         older = new Long2LongHashMap(UNKNOWN);
+    }
+
+    private void enterWaiting() {
+        for (int at = 0; at < waitingWords; at += 2) {
+            if (newer.size() == ORDERS_PER_MAP) {
+                Long2LongHashMap spare = older;
+                older = newer;
+                newer = spare;
+                newer.clear();
+            }
+            newer.put(waiting[at], waiting[at + 1]);
+        }
+        waitingWords = 0;
     }
 
     private static long hashOf(long account, long id) {

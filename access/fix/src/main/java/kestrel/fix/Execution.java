@@ -7,6 +7,7 @@ import com.paritytrading.philadelphia.fix44.FIX44Enumerations.OrdStatusValues;
 import com.paritytrading.philadelphia.fix44.FIX44Tags;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
+import java.nio.charset.StandardCharsets;
 import java.util.concurrent.TimeUnit;
 import java.util.regex.Pattern;
 import kestrel.client.Markets;
@@ -15,6 +16,7 @@ import kestrel.client.Step;
 import kestrel.client.TextBuffer;
 import kestrel.fix.StoreReader.Baseline;
 import kestrel.fix.wire.Wire;
+import kestrel.protocol.Bytes;
 import kestrel.protocol.Conditions;
 import kestrel.protocol.Decoder;
 import kestrel.protocol.Detail;
@@ -87,6 +89,8 @@ final class Execution {
     /** Never changed. */
     private static final ClOrdId USUAL_REASON_TEXT = new ClOrdId().set(USUAL_REASON);
 
+    private static final long LOCKED = Bytes.getLong("locked=\0".getBytes(StandardCharsets.US_ASCII), 0);
+
     private static final Pattern LEVEL_NAME = Pattern.compile("[0-9]+\\.[BS]\\.[0-9]+");
     private static final Side[] SIDES = Side.values();
     private static final int AVERAGE_EXTRA_DIGITS = 8;
@@ -149,9 +153,6 @@ final class Execution {
 
     /** A reason is stored as a ClOrdID is. */
     private final ClOrdId reasonText = new ClOrdId();
-
-    /** The OrderID of the report that is being rendered, which an ending's ExecID repeats. */
-    private final TextBuffer ownName = new TextBuffer(0);
 
     Execution start(char execType, long newAccount, long id, int newPair, Side newSide, OrderState state) {
         order.set(state);
@@ -391,35 +392,12 @@ final class Execution {
     }
 
     void render(Wire wire, Markets markets, long madeMillis) {
-        long timeMillis = timeMicros == 0 ? madeMillis : TimeUnit.MICROSECONDS.toMillis(timeMicros);
-        long history = markets.listing().historyAt(tradeTimeMicros);
-        boolean reversal = type == ExecTypeValues.TradeCancel;
         Pair market = markets.pair(pair);
         Step tick = markets.tickSize(pair);
         Step lot = markets.lotSize(pair);
-        if (isPossResend()) {
-            wire.put(FIX44Tags.PossResend, 'Y');
-        }
-        TextBuffer name = name(ownName.clear());
-        wire.put(FIX44Tags.OrderID, name);
-        if (!order.label.isEmpty()) {
-            wire.put(FIX44Tags.ClOrdID, order.label.bytes(), order.label.length());
-        } else if (!reason.equals(MISSED) && !reversal) {
-            wire.put(FIX44Tags.ClOrdID, orderId);
-        }
-        if (!origClOrdId.isEmpty()) {
-            wire.put(FIX44Tags.OrigClOrdID, origClOrdId.bytes(), origClOrdId.length());
-        }
-        if (reversal) {
-            wire.put(FIX44Tags.ExecRefID, execId(wire.text(), history));
-        }
-        TextBuffer execId = type == ExecTypeValues.Rejected
-                ? wire.text().put('R').number(madeMillis).put('.').number(pairSeq)
-                : execId(wire.text(), history).ascii(reversal ? ".X" : "");
-        wire.put(FIX44Tags.ExecID, execId).put(FIX44Tags.ExecType, type).put(FIX44Tags.OrdStatus, status);
-        wire.put(FIX44Tags.Account, account)
-                .put(FIX44Tags.Symbol, market.name())
-                .put(FIX44Tags.Side, code(side));
+        renderIds(wire, markets.listing().historyAt(tradeTimeMicros), madeMillis);
+        wire.put(FIX44Tags.ExecType, type).put(FIX44Tags.OrdStatus, status).put(FIX44Tags.Account, account);
+        wire.put(FIX44Tags.Symbol, market.name()).put(FIX44Tags.Side, code(side));
         // An order that was placed in a gap may end before its terms are known.
         if (order.total != 0) {
             wire.put(FIX44Tags.OrderQty, order.total, lot).put(FIX44Tags.OrdType, Terms.codeOf(order.type()));
@@ -431,21 +409,72 @@ final class Execution {
         if (order.price != 0) {
             wire.put(FIX44Tags.Price, order.price, tick);
         }
-        if (order.conditions.stopPrice() != 0) {
-            wire.put(FIX44Tags.StopPx, order.conditions.stopPrice(), tick);
-        } else if (order.conditions.trail() != 0) {
-            wire.put(FIX44Tags.PegOffsetValue, order.conditions.trail(), tick).put(FIX44Tags.PegOffsetType, '0');
-        } else if (order.conditions.trailBps() != 0) {
-            wire.put(FIX44Tags.PegOffsetValue, order.conditions.trailBps()).put(FIX44Tags.PegOffsetType, '1');
+        if (!order.conditions.equals(Conditions.NONE)) {
+            renderConditions(wire, tick, lot);
         }
-        if (order.conditions.displayLots() != 0) {
-            wire.put(FIX44Tags.MaxFloor, order.conditions.displayLots(), lot);
+        renderProgress(wire, tick, lot, timeMicros == 0 ? madeMillis : timeMicros / 1000);
+        renderText(wire, markets, market);
+        if (flags >> DETAIL_SHIFT != 0 || order.conditions.stopLimitPrice() != 0) {
+            renderDetails(wire, tick);
         }
+        if ((flags & IN_UNCROSS) != 0) {
+            wire.put(FIX44Tags.TradingSessionSubID, "auction");
+        }
+        switch (type) {
+            case ExecTypeValues.Trade, ExecTypeValues.TradeCancel -> renderTrade(wire, markets, market);
+            case ExecTypeValues.OrderStatus -> renderStatusRequest(wire);
+            case ExecTypeValues.Restated ->
+                wire.put(FIX44Tags.ExecRestatementReason, (long) ExecRestatementReasonValues.Market);
+            case ExecTypeValues.Rejected -> wire.put(FIX44Tags.OrdRejReason, (long) OrdRejReasonValues.DuplicateOrder);
+            default -> {}
+        }
+    }
+
+    private void renderIds(Wire wire, long history, long madeMillis) {
+        boolean reversal = type == ExecTypeValues.TradeCancel;
+        if (isPossResend()) {
+            wire.put(FIX44Tags.PossResend, 'Y');
+        }
+        name(wire.field(FIX44Tags.OrderID));
+        if (!order.label.isEmpty()) {
+            wire.put(FIX44Tags.ClOrdID, order.label.bytes(), order.label.length());
+        } else if (!reason.equals(MISSED) && !reversal) {
+            wire.put(FIX44Tags.ClOrdID, orderId);
+        }
+        if (!origClOrdId.isEmpty()) {
+            wire.put(FIX44Tags.OrigClOrdID, origClOrdId.bytes(), origClOrdId.length());
+        }
+        if (reversal) {
+            execId(wire.field(FIX44Tags.ExecRefID), history);
+            execId(wire.field(FIX44Tags.ExecID), history).ascii(".X");
+        } else if (type == ExecTypeValues.Rejected) {
+            wire.field(FIX44Tags.ExecID).put('R').number(madeMillis).put('.').number(pairSeq);
+        } else {
+            execId(wire.field(FIX44Tags.ExecID), history);
+        }
+    }
+
+    private void renderConditions(Wire wire, Step tick, Step lot) {
+        Conditions conditions = order.conditions;
+        if (conditions.stopPrice() != 0) {
+            wire.put(FIX44Tags.StopPx, conditions.stopPrice(), tick);
+        } else if (conditions.trail() != 0) {
+            wire.put(FIX44Tags.PegOffsetValue, conditions.trail(), tick).put(FIX44Tags.PegOffsetType, '0');
+        } else if (conditions.trailBps() != 0) {
+            wire.put(FIX44Tags.PegOffsetValue, conditions.trailBps()).put(FIX44Tags.PegOffsetType, '1');
+        }
+        if (conditions.displayLots() != 0) {
+            wire.put(FIX44Tags.MaxFloor, conditions.displayLots(), lot);
+        }
+    }
+
+    private void renderProgress(Wire wire, Step tick, Step lot, long timeMillis) {
         boolean ended = status == OrdStatusValues.Canceled
                 || status == OrdStatusValues.Expired
                 || status == OrdStatusValues.Calculated;
-        wire.put(FIX44Tags.LeavesQty, ended ? 0 : Math.max(0, order.total - order.filled), lot).put(FIX44Tags.CumQty, order.filled, lot);
-        wire.put(FIX44Tags.AvgPx, averagePrice(wire.text(), tick)).putTime(FIX44Tags.TransactTime, timeMillis);
+        wire.put(FIX44Tags.LeavesQty, ended ? 0 : Math.max(0, order.total - order.filled), lot);
+        averagePrice(wire.put(FIX44Tags.CumQty, order.filled, lot).field(FIX44Tags.AvgPx), tick);
+        wire.putTime(FIX44Tags.TransactTime, timeMillis);
         if ((flags & WORKING) != 0) {
             wire.put(FIX44Tags.WorkingIndicator, 'Y');
             if (hasPublicId) {
@@ -454,38 +483,33 @@ final class Execution {
         } else if (order.conditions.waits() && !ended) {
             wire.put(FIX44Tags.WorkingIndicator, 'N');
         }
-        TextBuffer text = wire.text().ascii(reason);
-        if (type == ExecTypeValues.New
+    }
+
+    private void renderText(Wire wire, Markets markets, Pair market) {
+        boolean tellsLock = type == ExecTypeValues.New
                 || type == ExecTypeValues.Replaced
-                || (type == ExecTypeValues.Canceled && locked != 0)) {
-            text.ascii(reason.isEmpty() ? "locked=" : " locked=")
-                    .multiple(locked, markets.unitSize(market.paidAsset(side)));
+                || (type == ExecTypeValues.Canceled && locked != 0);
+        if (!tellsLock && reason.isEmpty()) {
+            return;
         }
-        if (text.size() > 0) {
-            wire.put(FIX44Tags.Text, text);
+        TextBuffer text = wire.field(FIX44Tags.Text);
+        if (!reason.isEmpty()) {
+            var _ = tellsLock ? text.ascii(reason).put(' ') : text.ascii(reason);
         }
-        if (flags >> DETAIL_SHIFT != 0 || order.conditions.stopLimitPrice() != 0) {
-            renderDetails(wire, tick);
+        if (tellsLock) {
+            text.packed(LOCKED).multiple(locked, markets.unitSize(market.paidAsset(side)));
         }
-        if ((flags & IN_UNCROSS) != 0) {
-            wire.put(FIX44Tags.TradingSessionSubID, "auction");
-        }
-        switch (type) {
-            case ExecTypeValues.Trade, ExecTypeValues.TradeCancel -> {
-                int received = market.receivedAsset(side);
-                wire.put(FIX44Tags.SecondaryExecID, tradeSeq).put(FIX44Tags.LastLiquidityInd, maker ? '1' : '2');
-                wire.put(FIX44Tags.LastPx, lastPrice, tick).put(FIX44Tags.LastQty, lastQuantity, lot);
-                wire.put(FIX44Tags.Commission, fee, markets.unitSize(received)).put(FIX44Tags.CommType, '3');
-                wire.put(FIX44Tags.CommCurrency, markets.asset(received).name());
-                if (rebate != 0) {
-                    renderRebate(wire, markets, market.paidAsset(side));
-                }
-            }
-            case ExecTypeValues.OrderStatus -> renderStatusRequest(wire);
-            case ExecTypeValues.Restated ->
-                wire.put(FIX44Tags.ExecRestatementReason, (long) ExecRestatementReasonValues.Market);
-            case ExecTypeValues.Rejected -> wire.put(FIX44Tags.OrdRejReason, (long) OrdRejReasonValues.DuplicateOrder);
-            default -> {}
+    }
+
+    private void renderTrade(Wire wire, Markets markets, Pair market) {
+        int received = market.receivedAsset(side);
+        wire.put(FIX44Tags.SecondaryExecID, tradeSeq).put(FIX44Tags.LastLiquidityInd, maker ? '1' : '2');
+        wire.put(FIX44Tags.LastPx, lastPrice, markets.tickSize(pair))
+                .put(FIX44Tags.LastQty, lastQuantity, markets.lotSize(pair));
+        wire.put(FIX44Tags.Commission, fee, markets.unitSize(received)).put(FIX44Tags.CommType, '3');
+        wire.put(FIX44Tags.CommCurrency, markets.asset(received).name());
+        if (rebate != 0) {
+            renderRebate(wire, markets, market.paidAsset(side));
         }
     }
 
@@ -534,7 +558,7 @@ final class Execution {
             case ExecTypeValues.Trade, ExecTypeValues.TradeCancel ->
                 text.put(maker ? 'M' : 'T').number(tradeSeq);
             default -> {
-                text.put('D').bytes(ownName.array(), ownName.size());
+                name(text.put('D'));
                 yield namesAccount ? text.put('.').number(account) : text;
             }
         };

@@ -197,14 +197,14 @@ final class Inbound {
     }
 
     /** Returns false, having done nothing, if the message must come through {@link #onMessage}. */
-    boolean onUsual(UsualMessage message, UsualRun run, UsualRequests requests) {
+    boolean onUsual(UsualMessage message, UsualRequests requests) {
         boolean isTaken = message.seq == expected
                 && message.seq <= Logon.MAX_SEQ
                 && message.is(UsualMessage.SENDER, firm)
                 && message.is(UsualMessage.TARGET, venue)
                 && Math.abs(runMicros - message.sentMicros) <= Logon.MAX_SKEW_MICROS
                 && !store.incoming.isAnswered(message.seq)
-                && requests.take(message, run);
+                && requests.take(message);
         expected += isTaken ? 1 : 0;
         return isTaken;
     }

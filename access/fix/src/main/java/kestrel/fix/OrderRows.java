@@ -119,6 +119,9 @@ abstract sealed class OrderRows permits OrderTable {
     /** A bit for each sent order's row. A {@link BitSet} would search all its words whenever it became empty. */
     private long[] sentRows = {};
 
+    /** Only a guess, which spares a search: the steps of one request or event ask for the same row. */
+    int likelyRow = NONE;
+
     int orders;
     int sent;
     private int labelled;
@@ -161,9 +164,16 @@ abstract sealed class OrderRows permits OrderTable {
         return (long) (rows.size() - sent + names.aliases()) * ROW_BYTES + (long) labelled * LABEL_BYTES;
     }
 
+    /** The row of any kind that has this key, or {@code NONE}. */
+    int lookUp(long account, long key) {
+        int row = rows.find(account, key, likelyRow);
+        likelyRow = row == NONE ? likelyRow : row;
+        return row;
+    }
+
     /** The row of an order, or {@code NONE}. */
     int find(long account, long id) {
-        int row = rows.find(account, id);
+        int row = lookUp(account, id);
         return isOrder(row) ? row : NONE;
     }
 
@@ -252,7 +262,7 @@ abstract sealed class OrderRows permits OrderTable {
     }
 
     int findSent(long account, long id) {
-        int row = sent == 0 ? NONE : rows.find(account, id);
+        int row = sent == 0 ? NONE : lookUp(account, id);
         if (!isSent(row) && twins > 0 && sent > 0) {
             row = rows.find(account, twinKey(id, SENT_TWIN));
         }
@@ -260,7 +270,7 @@ abstract sealed class OrderRows permits OrderTable {
     }
 
     int insertSent(long account, long id, ClOrdId label) {
-        int row = insert(account, rows.find(account, id) == NONE ? id : twinKey(id, SENT_TWIN), id);
+        int row = insert(account, lookUp(account, id) == NONE ? id : twinKey(id, SENT_TWIN), id);
         if (row / Long.SIZE >= sentRows.length) {
             sentRows = Arrays.copyOf(sentRows, 2 * (row / Long.SIZE + 1));
         }
@@ -374,14 +384,14 @@ abstract sealed class OrderRows permits OrderTable {
     }
 
     private void loadGone(long account, long key) {
-        int row = rows.find(account, key);
+        int row = lookUp(account, key);
         drop(isSent(row) ? NONE : row);
         names.dropAlias(account, key);
     }
 
     /** Returns the row of an open order or a guard, whose terms the caller must set. It is the sent order's row, if there was one. */
     int put(long account, long key, long order, ClOrdId label) {
-        return put(rows.find(account, key), account, key, order, label);
+        return put(lookUp(account, key), account, key, order, label);
     }
 
     /** The same for a caller that has found the key's row, or {@code NONE}. */
@@ -413,6 +423,7 @@ abstract sealed class OrderRows permits OrderTable {
 
     private int insert(long account, long key, long order) {
         int row = rows.insert(account, key);
+        likelyRow = row;
         rows.set(row, ORDER, order);
         twins += key < 0 ? 1 : 0;
         hasWideIds |= key >= TextIds.WIDE;

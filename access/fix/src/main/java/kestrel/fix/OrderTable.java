@@ -272,7 +272,7 @@ final class OrderTable extends OrderRows {
         if (renamed && firstName == 0 && oldLabelId == id && !labelOf(old).isEmpty()) {
             firstName = checkOf(labelOf(old));
         }
-        int row = old == NONE ? rows.find(account, id) : old;
+        int row = old == NONE ? lookUp(account, id) : old;
         row = old == NONE && isOrder(row)
                 ? put(account, twinKey(id, pair), id, state.label)
                 : put(row, account, old == NONE ? id : rows.keyB(old), id, state.label);
@@ -417,6 +417,20 @@ final class OrderTable extends OrderRows {
             fetcher = new RowFetcher(rows, names.table());
         }
         return fetcher;
+    }
+
+    /** Notes the row that the request of this MsgSeqNum has just used, for {@link #expectRowOf}. */
+    void noteRowOf(long seq) {
+        if (fetcher != null) {
+            fetcher.noteRow(seq, likelyRow);
+        }
+    }
+
+    /** Says that the next look-up is likely to be for the order of that request. */
+    void expectRowOf(long seq) {
+        if (fetcher != null) {
+            likelyRow = fetcher.rowOf(seq);
+        }
     }
 
     /** Whether funds has accepted this sent order from this connection. */

@@ -8,11 +8,15 @@ final class RowFetcher {
     /** Fewer requests have too few misses to overlap. */
     static final int LEAST_REQUESTS = 3;
 
-    /** A smaller table mostly stays in the cache, and is not worth this object's 50 KiB. */
+    /** A smaller table mostly stays in the cache, and is not worth this object's 80 KiB. */
     static final int LEAST_ROWS = 2048;
 
     private final Lookahead rows;
     private final Lookahead names;
+
+    /** By the low bits of a MsgSeqNum. With it, a request's answer and events find their row without reading its bucket. */
+    private final int[] rowsBySeq = new int[OrderEntry.MAX_UNDECIDED];
+
     private int newOrders;
 
     RowFetcher(RecordTable rowTable, RecordTable nameTable) {
@@ -25,6 +29,15 @@ final class RowFetcher {
         names.addKey(account, id);
         rows.addKey(account, target == 0 ? id : target);
         newOrders += target == 0 ? 1 : 0;
+    }
+
+    void noteRow(long seq, int row) {
+        rowsBySeq[(int) seq & (rowsBySeq.length - 1)] = row;
+    }
+
+    /** A guess, or {@code NONE}. */
+    int rowOf(long seq) {
+        return rowsBySeq[(int) seq & (rowsBySeq.length - 1)];
     }
 
     void fetch() {

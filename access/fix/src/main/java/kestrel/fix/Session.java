@@ -190,8 +190,8 @@ final class Session implements SessionContext, Inbound.Listener {
     }
 
     /** Returns false, having done nothing, if the message must come through {@link #onMessage}. */
-    boolean onUsual(UsualMessage message, UsualRun run) {
-        if (stage != Stage.OPEN || parts == null || !parts.inbound.onUsual(message, run, parts.venue.entry.usual)) {
+    boolean onUsual(UsualMessage message) {
+        if (stage != Stage.OPEN || parts == null || !parts.inbound.onUsual(message, parts.venue.entry.usual)) {
             return false;
         }
         parts.confirmations.stallIfDue();

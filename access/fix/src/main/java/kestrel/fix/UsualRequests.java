@@ -36,8 +36,9 @@ final class UsualRequests {
         orders = store.orders;
     }
 
-    /** Loads what the run's requests will look up, so that their cache misses overlap. */
+    /** Finds the run's pairs, and loads what its requests will look up, so that their cache misses overlap. */
     void fetchFor(UsualRun run) {
+        run.findMarkets(context.markets());
         RowFetcher fetcher = orders.fetcher(run.size());
         if (fetcher == null) {
             return;
@@ -50,10 +51,10 @@ final class UsualRequests {
     }
 
     /** For the message whose turn it is. Returns false if it has done nothing. */
-    boolean take(UsualMessage message, UsualRun run) {
+    boolean take(UsualMessage message) {
         long seq = message.seq;
         long account = accountOf(message);
-        Symbols.Market market = run.marketOf(message, context.markets());
+        Symbols.Market market = message.market;
         if (market == null
                 || account == 0
                 || logon.isDropCopy()
@@ -71,6 +72,7 @@ final class UsualRequests {
                         : amend(message, market, account, id, request));
         if (isTaken) {
             request.withOnce().withLabel(name.bytes(), 0, name.length()).withOrigin(store.incoming.originOf(seq));
+            orders.noteRowOf(seq);
             entry.undecided.add(seq);
             context.wake();
             entry.writeAhead.send(seq, null, request);

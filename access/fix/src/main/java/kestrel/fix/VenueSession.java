@@ -12,6 +12,7 @@ import kestrel.client.ClientException;
 import kestrel.client.ClientOptions;
 import kestrel.client.Event;
 import kestrel.client.Gap;
+import kestrel.client.Markets;
 import kestrel.client.Proxy;
 import kestrel.client.Report;
 import kestrel.client.ReportListener;
@@ -57,6 +58,7 @@ final class VenueSession implements ReportListener {
     private final FreshStart fresh;
     private @Nullable Client client;
     private @Nullable Proxy proxy;
+    private @Nullable Markets learnt;
     private @Nullable Runnable onOpen;
     private long leadMicros;
     private int syncs;
@@ -233,7 +235,13 @@ final class VenueSession implements ReportListener {
 
     @Override
     public void onReport(Report report) {
-        context.learn(client().markets());
+        if (!client().markets().equals(learnt)) {
+            learnt = client().markets();
+            context.learn(learnt);
+        }
+        if (report.own) {
+            store.orders.expectRowOf(report.tag);
+        }
         if (report.event == Event.REVERSAL) {
             reversals.onReversal(report);
         } else if (report.pairSeq == 0) {

@@ -2,10 +2,10 @@ package kestrel.fix.wire;
 
 import com.paritytrading.philadelphia.fix44.FIX44MsgTypes;
 import com.paritytrading.philadelphia.fix44.FIX44Tags;
-import java.util.Arrays;
 import kestrel.client.Amount;
 import kestrel.client.Step;
 import kestrel.protocol.TextIds;
+import org.jspecify.annotations.Nullable;
 
 /**
  * An order, cancel or replace of a known {@linkplain Shapes shape}, whose fields either have one of the parts below, or change nothing.
@@ -54,6 +54,9 @@ public final class UsualMessage {
     public long id;
 
     public long origId;
+
+    /** Null unless its Symbol is listed. */
+    public Symbols.@Nullable Market market;
 
     /** Where the next message starts. */
     int end;
@@ -137,7 +140,11 @@ public final class UsualMessage {
     }
 
     public boolean is(int part, byte[] text) {
-        return has(part) && Arrays.equals(bytes, offset(part), offset(part) + length(part), text, 0, text.length);
+        boolean same = has(part) && length(part) == text.length;
+        for (int at = 0, from = offset(part); same && at < text.length; at++) {
+            same = bytes[from + at] == text[at];
+        }
+        return same;
     }
 
     /** The part's one character, or {@link #ABSENT}, or else a character that no byte stands for. */

@@ -3,7 +3,6 @@ package kestrel.fix.wire;
 import java.util.Arrays;
 import kestrel.client.Markets;
 import kestrel.protocol.TextIds;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The {@link UsualMessage}s that a connection has waiting in a row. They are parsed and their names are hashed before the first is acted
@@ -63,8 +62,10 @@ public final class UsualRun {
         return messages[taken++];
     }
 
-    /** Null unless these markets list the message's Symbol. Valid until the next call. */
-    public Symbols.@Nullable Market marketOf(UsualMessage message, Markets markets) {
-        return symbols.find(message.value(UsualMessage.SYMBOL), markets);
+    /** Sets each message's {@link UsualMessage#market}. */
+    public void findMarkets(Markets markets) {
+        for (int index = 0; index < size; index++) {
+            messages[index].market = symbols.find(messages[index].value(UsualMessage.SYMBOL), markets);
+        }
     }
 }

@@ -49,6 +49,13 @@ public final class Wire {
     /** After its {@link #HEAD_ROOM}, from the delimiter that follows BodyLength. */
     private final TextBuffer body = new TextBuffer(Framer.MAX_BODY_BYTES);
 
+    /** The start of the last message's {@link #body}, up to its MsgSeqNum, and what that was made from. */
+    private final TextBuffer head = new TextBuffer(MAX_VALUE_BYTES);
+
+    private @Nullable String headType;
+    private @Nullable String headSender;
+    private @Nullable String headTarget;
+
     private final TextBuffer text = new TextBuffer(MAX_VALUE_BYTES);
     private final Timestamps sendingTime = new Timestamps();
     private final Timestamps otherTime = new Timestamps();
@@ -76,12 +83,16 @@ public final class Wire {
 
     /** Starts a message with its standard header. */
     public Wire begin(String sender, String target, String type, long seq, long nowMillis) {
-        body.clear().bytes(HEAD_ROOM, HEAD_ROOM.length);
-        return put(FIX44Tags.MsgType, type)
-                .put(FIX44Tags.SenderCompID, sender)
-                .put(FIX44Tags.TargetCompID, target)
-                .put(FIX44Tags.MsgSeqNum, seq)
-                .put(FIX44Tags.SendingTime, sendingTime.text(nowMillis));
+        if (!type.equals(headType) || !target.equals(headTarget) || !sender.equals(headSender)) {
+            headType = type;
+            headTarget = target;
+            headSender = sender;
+            body.clear().bytes(HEAD_ROOM, HEAD_ROOM.length);
+            put(FIX44Tags.MsgType, type).put(FIX44Tags.SenderCompID, sender).put(FIX44Tags.TargetCompID, target);
+            head.clear().bytes(field(FIX44Tags.MsgSeqNum).array(), body.size());
+        }
+        body.clear().bytes(head.array(), head.size()).number(seq);
+        return put(FIX44Tags.SendingTime, sendingTime.text(nowMillis));
     }
 
     /** Each character stands for one byte, as in a {@link Value}. */
@@ -104,6 +115,11 @@ public final class Wire {
     public Wire put(int tag, long count, Step step) {
         var _ = count == 0 ? field(tag).put('0') : field(tag).multiple(count, step);
         return this;
+    }
+
+    /** Opens a field, whose value the caller adds to the result. */
+    public TextBuffer field(int tag) {
+        return body.packed(OPENINGS[tag]);
     }
 
     /** An empty buffer, in which to make a value for {@link #put(int, TextBuffer)}. */
@@ -158,10 +174,6 @@ public final class Wire {
 
     private static long inLanes(long eight) {
         return (eight & EVERY_OTHER_BYTE) + (eight >>> Byte.SIZE & EVERY_OTHER_BYTE);
-    }
-
-    private TextBuffer field(int tag) {
-        return body.packed(OPENINGS[tag]);
     }
 
     private static long opening(int tag) {

@@ -363,11 +363,14 @@ final class Execution {
         }
         readText(origClOrdId, baseline == null ? null : order.label, in);
         if (baseline != null) {
-            orderId = (storedSide & ID_OF_NAME) == 0 ? in.varint() : knownId != 0 ? knownId : firstName().id();
+            orderId = (storedSide & ID_OF_NAME) == 0
+                    ? in.varint()
+                    : knownId != 0 ? knownId : firstName().id();
         }
         reason = (storedSide & FOR_USUAL_REASON) != 0
                 ? usualReason()
-                : readText(reasonText, baseline == null ? null : USUAL_REASON_TEXT, in).toString();
+                : readText(reasonText, baseline == null ? null : USUAL_REASON_TEXT, in)
+                        .toString();
         switch (type) {
             case ExecTypeValues.New, ExecTypeValues.Replaced, ExecTypeValues.Canceled -> locked = in.varint();
             case ExecTypeValues.Trade, ExecTypeValues.TradeCancel -> {

@@ -246,7 +246,8 @@ final class OrderTable extends OrderRows {
         if (hasAliases && !state.label().isEmpty() && !mayBeCalled(account, id, state.label())) {
             state = Executions.labelled(state, row == NONE ? "" : label(row));
         }
-        putOrder(row, account, id, order.pair(), order.side(), image.set(state), position, false, order.firstTradeSeq());
+        putOrder(
+                row, account, id, order.pair(), order.side(), image.set(state), position, false, order.firstTradeSeq());
         putAlias(account, state.label(), id);
     }
 
@@ -408,12 +409,10 @@ final class OrderTable extends OrderRows {
         return row == NONE ? findOnItsWay(account, id) : row;
     }
 
-    /** Null if fetching ahead for so many requests would not pay. */
+    /** Null until the table is so large that fetching ahead pays. */
     @Nullable
-    RowFetcher fetcher(int requests) {
-        if (requests < RowFetcher.LEAST_REQUESTS || rows.size() < RowFetcher.LEAST_ROWS) {
-            return null;
-        } else if (fetcher == null) {
+    RowFetcher fetcher() {
+        if (fetcher == null && rows.size() >= RowFetcher.LEAST_ROWS) {
             fetcher = new RowFetcher(rows, names.table());
         }
         return fetcher;
@@ -426,10 +425,10 @@ final class OrderTable extends OrderRows {
         }
     }
 
-    /** Says that the next look-up is likely to be for the order of that request. */
-    void expectRowOf(long seq) {
+    /** Says that the next look-up is likely to be for the order of the request that this report is for. */
+    void expectRowOf(Report own) {
         if (fetcher != null) {
-            likelyRow = fetcher.rowOf(seq);
+            likelyRow = own.pairSeq == 0 ? fetcher.rowForAnswer(own.tag) : fetcher.rowForEvent(own.tag);
         }
     }
 

@@ -240,7 +240,7 @@ final class VenueSession implements ReportListener {
             context.learn(learnt);
         }
         if (report.own) {
-            store.orders.expectRowOf(report.tag);
+            store.orders.expectRowOf(report);
         }
         if (report.event == Event.REVERSAL) {
             reversals.onReversal(report);

@@ -246,8 +246,7 @@ final class OrderTable extends OrderRows {
         if (hasAliases && !state.label().isEmpty() && !mayBeCalled(account, id, state.label())) {
             state = Executions.labelled(state, row == NONE ? "" : label(row));
         }
-        putOrder(
-                row, account, id, order.pair(), order.side(), image.set(state), position, false, order.firstTradeSeq());
+        putOrder(row, account, id, order.pair(), order.side(), image.set(state), position, false, order.firstTradeSeq());
         putAlias(account, state.label(), id);
     }
 
@@ -409,10 +408,12 @@ final class OrderTable extends OrderRows {
         return row == NONE ? findOnItsWay(account, id) : row;
     }
 
-    /** Null until the table is so large that fetching ahead pays. */
+    /** Null if fetching ahead for so many requests would not pay. */
     @Nullable
-    RowFetcher fetcher() {
-        if (fetcher == null && rows.size() >= RowFetcher.LEAST_ROWS) {
+    RowFetcher fetcher(int requests) {
+        if (requests < RowFetcher.LEAST_REQUESTS || rows.size() < RowFetcher.LEAST_ROWS) {
+            return null;
+        } else if (fetcher == null) {
             fetcher = new RowFetcher(rows, names.table());
         }
         return fetcher;
@@ -425,10 +426,10 @@ final class OrderTable extends OrderRows {
         }
     }
 
-    /** Says that the next look-up is likely to be for the order of the request that this report is for. */
-    void expectRowOf(Report own) {
+    /** Says that the next look-up is likely to be for the order of that request. */
+    void expectRowOf(long seq) {
         if (fetcher != null) {
-            likelyRow = own.pairSeq == 0 ? fetcher.rowForAnswer(own.tag) : fetcher.rowForEvent(own.tag);
+            likelyRow = fetcher.rowOf(seq);
         }
     }
 

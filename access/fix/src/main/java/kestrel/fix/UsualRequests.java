@@ -39,15 +39,15 @@ final class UsualRequests {
     /** Finds the run's pairs, and loads what its requests will look up, so that their cache misses overlap. */
     void fetchFor(UsualRun run) {
         run.findMarkets(context.markets());
-        RowFetcher fetcher = orders.fetcher();
-        if (fetcher == null || run.size() == 1) {
+        RowFetcher fetcher = orders.fetcher(run.size());
+        if (fetcher == null) {
             return;
         }
         for (int index = 0; index < run.size(); index++) {
             UsualMessage message = run.get(index);
             fetcher.add(accountOf(message), message.id, message.origId);
         }
-        fetcher.fetchAdded();
+        fetcher.fetch();
     }
 
     /** For the message whose turn it is. Returns false if it has done nothing. */
@@ -121,8 +121,7 @@ final class UsualRequests {
             return false;
         } else if (message.type == FIX44MsgTypes.OrderCancelRequest) {
             request.cancel(account, id, market.pair().id(), target);
-        } else if (!replace(
-                message, market, request.replace(account, id, market.pair().id(), target, 0, 0))) {
+        } else if (!replace(message, market, request.replace(account, id, market.pair().id(), target, 0, 0))) {
             return false;
         }
         if (isNamed && target == orders.idOf(account, targetName)) {

@@ -240,7 +240,7 @@ final class VenueSession implements ReportListener {
             context.learn(learnt);
         }
         if (report.own) {
-            store.orders.expectRowOf(report);
+            store.orders.expectRowOf(report.tag);
         }
         if (report.event == Event.REVERSAL) {
             reversals.onReversal(report);

@@ -89,7 +89,14 @@ final class GuardedThread implements ApiThread {
 
             @Override
             public void onCursor(ReportCursor cursor) {
-                run(() -> listener.onCursor(cursor));
+                // Nor for each frame of reports, which mostly has one.
+                try {
+                    if (!broken) {
+                        listener.onCursor(cursor);
+                    }
+                } catch (RuntimeException e) {
+                    onBug(e);
+                }
             }
 
             @Override

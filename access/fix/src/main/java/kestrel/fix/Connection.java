@@ -106,7 +106,7 @@ public final class Connection {
         try {
             for (; left > 0 && !deaf && (session == null || session.isListening()); left--) {
                 ByteBuffer frame = session == null ? null : session.nextInOrder();
-                if (frame == null && session != null && takeUsual(session, run, left)) {
+                if (frame == null && session != null && takeUsual(session, run, left, untilNanos)) {
                     deadlineNanos = NEVER;
                     left = run.hasNext() || thread.platform().nanos() < untilNanos ? left : 1;
                     continue;
@@ -202,9 +202,10 @@ public final class Connection {
     }
 
     /** Returns false if the framer's next message, if any, must take the general way. */
-    private boolean takeUsual(Session open, UsualRun run, int most) {
+    private boolean takeUsual(Session open, UsualRun run, int most, long untilNanos) {
         if (!run.hasNext()) {
-            if (!run.fill(framer, shapes, most)) {
+            if (framer.waitingBytes() == 0
+                    || !run.fill(framer, shapes, thread.platform().nanos() < untilNanos ? most : 1)) {
                 return false;
             }
             open.prepare(run);

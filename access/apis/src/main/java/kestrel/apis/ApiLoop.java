@@ -83,6 +83,11 @@ public final class ApiLoop implements Agent {
         turns.add(work);
     }
 
+    /** See {@link FairTurns#addLogon}. */
+    public void forLogon(FairTurns.Work work) {
+        turns.addLogon(work);
+    }
+
     @Override
     public long step(long nowNanos) {
         // Tasks may offer requests, and clients may make tasks, so the clients get their step between two rounds.

@@ -20,6 +20,9 @@ public final class FairTurns {
     /** A shorter slice would go mostly to its system calls. */
     static final long SHORTEST_SLICE_NANOS = 40_000;
 
+    /** In one turn of the thread. It is most of a saturated one, since all of a client's traffic waits for its logon. */
+    static final long LOGON_NANOS = 2_000_000;
+
     /** One connection's work. */
     @FunctionalInterface
     public interface Work {
@@ -28,6 +31,7 @@ public final class FairTurns {
     }
 
     private final LongSupplier clock;
+    private final ArrayDeque<Work> logons = new ArrayDeque<>();
     private final ArrayDeque<Work> woken = new ArrayDeque<>();
     private final ArrayDeque<Work> busy = new ArrayDeque<>();
 
@@ -40,8 +44,16 @@ public final class FairTurns {
         woken.add(work);
     }
 
+    /** Logons are done one after another. With equal shares, a crowd's would all be late together. */
+    public void addLogon(Work work) {
+        logons.add(work);
+    }
+
     /** Once in each turn of the thread. Nobody gets two slices in one call. */
     public void run() {
+        if (!logons.isEmpty()) {
+            runLogons();
+        }
         int wereBusy = busy.size();
         long sliceNanos = Math.clamp(
                 ROUND_NANOS / Math.max(1, woken.size() + wereBusy), SHORTEST_SLICE_NANOS, LONGEST_SLICE_NANOS);
@@ -50,7 +62,17 @@ public final class FairTurns {
     }
 
     public boolean isWaiting() {
-        return !woken.isEmpty() || !busy.isEmpty();
+        return !logons.isEmpty() || !woken.isEmpty() || !busy.isEmpty();
+    }
+
+    private void runLogons() {
+        long untilNanos = clock.getAsLong() + LOGON_NANOS;
+        for (long left = LOGON_NANOS; left > 0 && !logons.isEmpty(); left = untilNanos - clock.getAsLong()) {
+            if (logons.getFirst().runFor(left)) {
+                return;
+            }
+            logons.removeFirst();
+        }
     }
 
     private void run(ArrayDeque<Work> queue, int most, long sliceNanos) {

@@ -52,6 +52,20 @@ class FairTurnsTest {
         assertThat(turns.isWaiting()).isFalse();
     }
 
+    @Test
+    void logonsGoFirstAndOneAfterAnotherButLeaveTheOthersTheirTurns() {
+        saturate(1);
+        for (int name : List.of(-1, -2)) {
+            int[] slicesLeft = {2};
+            turns.addLogon(sliceNanos -> {
+                nowNanos += sliceNanos;
+                return served.add(name) && --slicesLeft[0] > 0;
+            });
+        }
+        IntStream.range(0, 5).forEach(_ -> turns.run());
+        assertThat(served).containsExactly(-1, 0, -1, 0, -2, 0, -2, 0, 0);
+    }
+
     /** Returns once each has used up a slice. */
     private void saturate(int connections) {
         IntStream.range(0, connections)

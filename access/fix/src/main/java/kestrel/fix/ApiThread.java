@@ -32,6 +32,9 @@ public interface ApiThread {
     /** Runs the work a slice at a time, in turn with other connections', until it returns false. */
     void inTurn(FairTurns.Work work);
 
+    /** The same for a Logon's work, which goes ahead of that. */
+    void forLogon(FairTurns.Work work);
+
     void after(Duration delay, Runnable task);
 
     /** Tells the operator of what is about to end a connection. */

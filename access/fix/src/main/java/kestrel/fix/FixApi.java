@@ -74,6 +74,11 @@ public final class FixApi implements ApiServer {
             loop.inTurn(work);
         }
 
+        @Override
+        public void forLogon(FairTurns.Work work) {
+            loop.forLogon(work);
+        }
+
         /** Netty would swallow what a timer throws. At the end of a turn, it is heard of. */
         @Override
         public void after(Duration delay, Runnable task) {

@@ -113,18 +113,27 @@ final class GuardedThread implements ApiThread {
 
     @Override
     public void inTurn(FairTurns.Work work) {
-        thread.inTurn(sliceNanos -> {
+        thread.inTurn(guarded(work));
+    }
+
+    @Override
+    public void forLogon(FairTurns.Work work) {
+        thread.forLogon(guarded(work));
+    }
+
+    @Override
+    public void after(Duration delay, Runnable task) {
+        thread.after(delay, () -> run(task));
+    }
+
+    private FairTurns.Work guarded(FairTurns.Work work) {
+        return sliceNanos -> {
             try {
                 return !broken && work.runFor(sliceNanos);
             } catch (RuntimeException e) {
                 onBug(e);
                 return false;
             }
-        });
-    }
-
-    @Override
-    public void after(Duration delay, Runnable task) {
-        thread.after(delay, () -> run(task));
+        };
     }
 }

@@ -30,6 +30,9 @@ import org.jspecify.annotations.Nullable;
 final class MessageStore {
     private static final int LEAST_RESTATED_BYTES = 2 << 10;
 
+    /** Between two looks at the clock. */
+    private static final int RECORDS_PER_LOOK = 128;
+
     /** The first had no stamps, labels or state of the table. The second had no history, sent orders or events' times.
      * The third had no delivery, origins or passing names, and less in a row. */
     static final int FORMAT_VERSION = 4;
@@ -52,8 +55,10 @@ final class MessageStore {
     private final SessionContext context;
     private final RandomGenerator random;
     private final StoredMessages messages;
+    private final boolean trades;
+    private final StoreReader unparsed;
     /** Whether orders may be on their way that a release before 0.3.0 sent, with no note on the session store. */
-    private final boolean predatesSentOrders;
+    private boolean predatesSentOrders;
 
     private Accounts accounts = Accounts.none();
 
@@ -84,7 +89,7 @@ final class MessageStore {
     private int rowToRestate = NONE;
     private long restatedRowBytes;
 
-    /** Throws {@link MalformedException} if the session store has another format. It writes nothing yet. */
+    /** It is of no use until {@link #parse} has returned false. */
     MessageStore(SessionContext context, SessionStore sessionStore, boolean trades, long salt) {
         random = new SplittableRandom(salt);
         this.context = context;
@@ -98,7 +103,17 @@ final class MessageStore {
         incoming = new IncomingNumbers(sessionStore);
         senders = new Senders(sessionStore);
         cursor = new StoredCursor(sessionStore, context.markets().listing().shards());
-        for (StoreReader record = new StoreReader(sessionStore, sessionStore.start()); record.next(); ) {
+        this.trades = trades;
+        unparsed = new StoreReader(sessionStore, sessionStore.start());
+    }
+
+    /**
+     * Reads the session store's records until about that time, and returns whether any may be left. Throws {@link MalformedException} if
+     * it has another format. It writes nothing.
+     */
+    boolean parse(long untilNanos) {
+        StoreReader record = unparsed;
+        for (int count = 1; record.next(); count++) {
             if (record.kind == SessionStoreRecord.EXECUTION) {
                 Execution report = record.execution();
                 orders.onReported(report);
@@ -113,6 +128,9 @@ final class MessageStore {
             } else {
                 load(record.kind, record.fields, record.recordStart());
             }
+            if (count % RECORDS_PER_LOOK == 0 && context.nanos() >= untilNanos) {
+                return true;
+            }
         }
         useBaseline(null);
         if (loadedVersion < FORMAT_VERSION) {
@@ -121,6 +139,7 @@ final class MessageStore {
         predatesSentOrders = loadedVersion < 3 || incoming.predatesUpgrade(0);
         cursor.finishLoad(history);
         tableState = loadedVersion == 1 ? TableState.OLD_ROWS : tableState;
+        return false;
     }
 
     /** Before the first write of a connection that goes on with the session's numbers. */

@@ -328,6 +328,11 @@ final class Session implements SessionContext, Inbound.Listener {
     }
 
     @Override
+    public void forLogon(FairTurns.Work work) {
+        thread.forLogon(work);
+    }
+
+    @Override
     public void after(Duration delay, Runnable task) {
         thread.after(delay, task);
     }

@@ -3,6 +3,7 @@ package kestrel.fix;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import kestrel.apis.FairTurns;
 import kestrel.client.Markets;
 import kestrel.protocol.Rulebook;
 import org.jspecify.annotations.Nullable;
@@ -12,11 +13,14 @@ import org.jspecify.annotations.Nullable;
  * end the session, the listing and the time.
  */
 interface SessionContext {
-    /** Has the session do its work at the end of this turn. */
+    /** Has the session do its work in its next slice of the thread. */
     void wake();
 
     /** Runs the sequel at the end of a turn, unless the session is over. If the future fails, the session ends. */
     <V extends @Nullable Object> void then(CompletableFuture<V> future, Consumer<V> sequel);
+
+    /** See {@link ApiThread#forLogon}. */
+    void forLogon(FairTurns.Work work);
 
     void after(Duration delay, Runnable task);
 

@@ -110,15 +110,27 @@ final class SessionOpener {
             startAgainLater();
             return;
         }
-        MessageStore store;
+        MessageStore store = new MessageStore(context, sessionStore, !logon.isDropCopy(), random.nextLong());
+        // A busy session's takes a tenth of a second, which the thread's other sessions must not wait for. A short one waits for none.
+        if (parse(store, 0, next)) {
+            context.forLogon(sliceNanos -> !over && parse(store, sliceNanos, next));
+        }
+    }
+
+    /** Returns whether it needs more time. */
+    private boolean parse(MessageStore store, long sliceNanos, Consumer<MessageStore> next) {
         try {
-            store = new MessageStore(context, sessionStore, !logon.isDropCopy(), random.nextLong());
+            if (store.parse(context.nanos() + sliceNanos)) {
+                return true;
+            }
         } catch (MalformedException _) {
             context.turnAway(
                     "unsupported_version: another release recorded this session; use another gateway or SenderCompID");
-            return;
+            return false;
         }
         next.accept(store);
+        context.wake();
+        return false;
     }
 
     private void judge(MessageStore copy) {

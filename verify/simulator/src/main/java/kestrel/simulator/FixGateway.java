@@ -160,6 +160,11 @@ final class FixGateway implements Agent, ApiThread {
     }
 
     @Override
+    public void forLogon(FairTurns.Work work) {
+        turns.addLogon(work);
+    }
+
+    @Override
     public void after(Duration delay, Runnable task) {
         timers.add(new Timer(platform.nanos() + delay.toNanos(), timersSet++, task));
     }

@@ -7,6 +7,7 @@ import io.netty.buffer.Unpooled;
 import java.lang.reflect.Proxy;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.List;
 import kestrel.apis.FairTurns;
 import kestrel.fix.ApiThread;
 import kestrel.fix.Connection;
@@ -24,15 +25,15 @@ class FixTurnsTest extends FixScene {
     private final ApiThread rationed = (ApiThread) Proxy.newProxyInstance(
             ApiThread.class.getClassLoader(),
             new Class<?>[] {ApiThread.class},
-            (_, method, arguments) -> method.getName().equals("inTurn")
+            (_, method, arguments) -> List.of("inTurn", "forLogon").contains(method.getName())
                     ? waiting.add((FairTurns.Work) arguments[0])
                     : method.invoke(api, arguments));
-    private final Connection connection =
+    private Connection connection =
             new Connection(new StuckSocket(), rationed, new Wire(), new SessionQuotas(Long.MAX_VALUE));
     private long nextSeq = 1;
 
     FixTurnsTest() {
-        send("35=A|98=0|108=30" + ann.credential + "|9002=" + ACCOUNT);
+        send(logon());
         giveSlices(5, 0);
         for (int i = 0; i < BACKLOG; i++) {
             send(buy("order-" + i, ACCOUNT, 1, 10));
@@ -50,6 +51,22 @@ class FixTurnsTest extends FixScene {
     void aSliceWhoseTimeIsOverTakesOneMessage() {
         giveSlices(3, 0);
         assertThat(labelsOf(ACCOUNT)).hasSize(3);
+    }
+
+    @Test
+    void aLongSessionStoreIsParsedInSlices() {
+        giveSlices(20, Duration.ofSeconds(1).toNanos());
+        StuckSocket next = new StuckSocket();
+        connection = new Connection(next, rationed, new Wire(), new SessionQuotas(Long.MAX_VALUE));
+        send(logon());
+        giveSlices(4, 0);
+        assertThat(next.written).isEmpty();
+        giveSlices(40, 0);
+        assertThat(next.written).contains("\00135=A\1");
+    }
+
+    private String logon() {
+        return "35=A|98=0|108=30" + ann.credential + "|9002=" + ACCOUNT;
     }
 
     private void giveSlices(int count, long sliceNanos) {

@@ -18,6 +18,7 @@ import kestrel.platform.Agent;
 import kestrel.platform.BugNotes;
 import kestrel.platform.Platform;
 import kestrel.runtime.ArrivalQueue;
+import kestrel.runtime.CoreWaits;
 import kestrel.runtime.EventLoop;
 
 /**
@@ -35,6 +36,7 @@ public final class ApiLoop implements Agent {
     private final BugNotes bugs;
     private final ArrayDeque<Runnable> endOfTurn = new ArrayDeque<>();
     private final FairTurns turns;
+    private final CoreWaits waits = CoreWaits.ofThisThread();
     private final Set<Channel> channels = new HashSet<>();
     private final ArrivalQueue arrivals = new ArrivalQueue();
 
@@ -118,6 +120,20 @@ public final class ApiLoop implements Agent {
         return loop.workedNanos();
     }
 
+    /** See {@link CoreWaits#share}. */
+    double waitingShare(long passedNanos) {
+        return waits.share(passedNanos);
+    }
+
+    /** Sends away a few of the connections that can move and are older than this. Safe from any thread. */
+    void shed(long leastAgeNanos) {
+        loop.post(() -> {
+            Shedding shedding = new Shedding(leastAgeNanos);
+            channels.forEach(channel -> channel.pipeline().fireUserEventTriggered(shedding));
+            shedding.finish();
+        });
+    }
+
     ChannelFuture register(Channel channel) {
         channels.add(channel);
         var _ = channel.closeFuture().addListener(_ -> channels.remove(channel));
@@ -151,7 +167,7 @@ public final class ApiLoop implements Agent {
         }
     }
 
-    private void after(long millis, Runnable task) {
+    void after(long millis, Runnable task) {
         var _ = loop.netty().schedule(task, millis, TimeUnit.MILLISECONDS);
     }
 

@@ -52,6 +52,13 @@ public final class ApiServers implements AutoCloseable {
     private final Consumer<EventLoop> onThread;
     private final List<Running> threads = new CopyOnWriteArrayList<>();
     private final Running acceptor;
+    private final List<Port> ports = new CopyOnWriteArrayList<>();
+    private volatile Runnable onSaturated = () -> {};
+
+    // These belong to the acceptor's thread.
+    private boolean isMeasuring;
+    private boolean wasSaturated;
+
     private volatile @Nullable Venue venue;
     private volatile @Nullable Directory directory;
     private @Nullable SslContext tls;
@@ -87,8 +94,19 @@ public final class ApiServers implements AutoCloseable {
     public void listen(String apiName, @Nullable Address address, int threadCount, Supplier<ApiServer> api) {
         if (address != null) {
             Port port = new Port(this, apiName, threadCount, api);
+            ports.add(port);
             acceptor.thread.await(acceptor.thread.call(() -> port.bind(address, acceptor.loop)));
         }
+    }
+
+    /** The task runs on any thread, about twice a second, from when the APIs' threads have been saturated for a second. */
+    public void whileSaturated(Runnable task) {
+        onSaturated = task;
+    }
+
+    /** Sends a few clients to a gateway that has been serving for this long. See {@link Shedding}. */
+    public void shed(long servingNanos) {
+        threads.stream().skip(1).forEach(running -> running.loop.shed(servingNanos));
     }
 
     /** The first call opens the APIs. */
@@ -224,6 +242,29 @@ public final class ApiServers implements AutoCloseable {
         if (used != null) {
             used.close();
         }
+    }
+
+    /** On the acceptor's thread. A gateway whose APIs have no clients is spared the timer. */
+    void startMeasuring() {
+        if (!isMeasuring) {
+            isMeasuring = true;
+            measureLater();
+        }
+    }
+
+    private void measureLater() {
+        long fromNanos = System.nanoTime();
+        acceptor.loop.after(ThreadLoad.PERIOD_MILLIS, () -> {
+            long passedNanos = System.nanoTime() - fromNanos;
+            measureLater();
+            boolean isSaturated = ThreadLoad.areSaturated(ports.stream()
+                    .flatMap(port -> port.measure(passedNanos).stream())
+                    .toList());
+            if (isSaturated && wasSaturated) {
+                onSaturated.run();
+            }
+            wasSaturated = isSaturated;
+        });
     }
 
     Running startThread(String threadName) {

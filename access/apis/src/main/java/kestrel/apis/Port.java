@@ -46,7 +46,6 @@ final class Port extends ChannelInboundHandlerAdapter {
     private final List<ThreadLoad> loads;
     private @Nullable ApiLoop acceptor;
     private @Nullable ApiServer api;
-    private long measuredNanos;
 
     Port(ApiServers apis, String name, int threadCount, Supplier<ApiServer> maker) {
         this.apis = apis;
@@ -161,18 +160,15 @@ final class Port extends ChannelInboundHandlerAdapter {
     private void startThread() {
         loops.add(apis.startThread(name + "-" + loops.size()).loop());
         watches.add(new HandshakeWatch(name, loops.getLast().platform()));
-        if (loops.size() == 1 && loads.size() > 1) {
-            var _ = server.eventLoop()
-                    .scheduleWithFixedDelay(
-                            this::measure, ThreadLoad.PERIOD_MILLIS, ThreadLoad.PERIOD_MILLIS, TimeUnit.MILLISECONDS);
-        }
+        apis.startMeasuring();
     }
 
-    private void measure() {
-        long passedNanos = loops.getFirst().platform().nanos() - measuredNanos;
-        measuredNanos += passedNanos;
+    /** Once in each of {@link ThreadLoad}'s periods. */
+    List<ThreadLoad> measure(long passedNanos) {
         for (int i = 0; i < loops.size(); i++) {
-            loads.get(i).onMeasured(loops.get(i).workedNanos(), passedNanos);
+            ApiLoop loop = loops.get(i);
+            loads.get(i).onMeasured(loop.workedNanos(), passedNanos, loop.waitingShare(passedNanos));
         }
+        return loads;
     }
 }

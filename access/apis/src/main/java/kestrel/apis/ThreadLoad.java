@@ -14,8 +14,12 @@ final class ThreadLoad {
     /** Smaller differences come and go with the traffic, and with code that is not compiled yet. */
     private static final double CLEAR_DIFFERENCE = 0.25;
 
+    /** A thread that works or waits for a core this much of the time cannot keep up with bursts. */
+    private static final double SATURATED_SHARE = 0.8;
+
     private final AtomicInteger connections = new AtomicInteger();
     private double busyShare;
+    private double waitingShare;
     private long workedNanos;
     /** Those that came in this period and in the one before, which {@link #busyShare} does not fully show. */
     private int newcomers;
@@ -36,6 +40,12 @@ final class ThreadLoad {
                 .orElseThrow());
     }
 
+    /** On a host that other programs fill, threads wait although they have little to do, and sending clients away would not help. */
+    static boolean areSaturated(List<ThreadLoad> threads) {
+        return threads.stream().mapToDouble(each -> each.busyShare).sum() >= SATURATED_SHARE
+                && threads.stream().anyMatch(each -> each.busyShare + each.waitingShare >= SATURATED_SHARE);
+    }
+
     int connections() {
         return connections.get();
     }
@@ -51,7 +61,8 @@ final class ThreadLoad {
     }
 
     /** Once in each period, with the processor time that the thread has worked since its start. */
-    void onMeasured(long totalNanos, long passedNanos) {
+    void onMeasured(long totalNanos, long passedNanos, double waitedShare) {
+        waitingShare = waitedShare;
         busyShare = Math.clamp((double) (totalNanos - workedNanos) / passedNanos, 0, 1);
         workedNanos = totalNanos;
         earlierNewcomers = newcomers;

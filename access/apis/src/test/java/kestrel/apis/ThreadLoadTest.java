@@ -11,6 +11,7 @@ class ThreadLoadTest {
     private final List<ThreadLoad> threads =
             Stream.generate(ThreadLoad::new).limit(3).toList();
     private final long[] worked = new long[3];
+    private double waitingShare;
 
     @Test
     void connectionsThatComeAndGoDoNotPileTheOthersOnOneThread() {
@@ -35,6 +36,18 @@ class ThreadLoadTest {
         assertThat(deal(4)).containsExactly(2, 0, 1, 2);
     }
 
+    @Test
+    void threadsAreSaturatedByTheirOwnWorkAndNotByOtherPrograms() {
+        workPercent(50, 50, 50);
+        assertThat(ThreadLoad.areSaturated(threads)).isFalse();
+        waitingShare = 0.4;
+        workPercent(50, 50, 50);
+        assertThat(ThreadLoad.areSaturated(threads)).isTrue();
+        waitingShare = 0.9;
+        workPercent(10, 10, 10);
+        assertThat(ThreadLoad.areSaturated(threads)).isFalse();
+    }
+
     private List<Integer> deal(int connections) {
         return Stream.generate(() -> {
                     int index = ThreadLoad.indexOfLightest(threads);
@@ -50,7 +63,7 @@ class ThreadLoadTest {
         for (int period = 0; period < 2; period++) {
             for (int i = 0; i < shares.length; i++) {
                 worked[i] += shares[i];
-                threads.get(i).onMeasured(worked[i], 100);
+                threads.get(i).onMeasured(worked[i], 100, waitingShare);
             }
         }
     }

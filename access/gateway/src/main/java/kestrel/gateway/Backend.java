@@ -1,6 +1,5 @@
 package kestrel.gateway;
 
-import java.util.BitSet;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -73,10 +72,10 @@ interface Backend extends Agent {
     /** Of so many, the one whose clients this gateway is meant for, or {@code Dedicated.NONE}. */
     int dedicatedPartition(int partitions);
 
-    /** Asks a few which logs they reach, unless they have yet to answer the last question. See {@link LogReachability}. */
-    void askOtherGateways(BiConsumer<String, BitSet> onAnswer);
+    /** Asks a few how they are, unless they have yet to answer the last question. See {@link LogReachability}. */
+    void askOtherGateways(BiConsumer<String, Standing> onAnswer);
 
-    void answerOtherGateways(Supplier<BitSet> reached);
+    void answerOtherGateways(Supplier<Standing> own);
 
     /**
      * Asks each member of the first partition whether {@link #venue} is up to date, unless it has yet to answer the last

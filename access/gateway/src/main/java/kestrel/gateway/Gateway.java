@@ -1,7 +1,9 @@
 package kestrel.gateway;
 
+import java.util.BitSet;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import kestrel.pipeline.health.Condition;
 import kestrel.pipeline.health.Vital;
 import kestrel.pipeline.health.Vitals;
@@ -40,6 +42,7 @@ public final class Gateway implements Agent {
     private BooleanSupplier isDegraded = () -> false;
     private BooleanSupplier isStalled = () -> false;
     private long graceEndNanos;
+    private long servingSinceNanos;
     private boolean live;
     private boolean stopping;
     private long drainDelayNanos;
@@ -75,6 +78,7 @@ public final class Gateway implements Agent {
         this.backend = backend;
         lease = new Lease(platform, backend);
         api = new BinaryApi(platform, network, address, limits, memory);
+        backend.answerOtherGateways(() -> services == null ? Standing.unfit() : standing(services.logsToOffer()));
     }
 
     /** What the process's other APIs share with this one. */
@@ -125,6 +129,25 @@ public final class Gateway implements Agent {
     public boolean isCutFrom(int lane) {
         Services known = services;
         return known != null && known.reach.isCutFrom(lane);
+    }
+
+    /** If another gateway is fit and has clearly fewer clients, {@code onRoom} hears how long that one has been serving. */
+    public void findRoom(LongConsumer onRoom) {
+        if (services != null && !stopping) {
+            Standing own = standing(services.reachedLogs());
+            boolean[] isFound = {false};
+            backend.askOtherGateways((_, other) -> {
+                if (!isFound[0] && other.hasRoomBeside(own)) {
+                    isFound[0] = true;
+                    onRoom.accept(other.servingNanos());
+                }
+            });
+        }
+    }
+
+    /** Until it is live it turns clients away, which is as good as having no room. */
+    private Standing standing(BitSet logs) {
+        return new Standing(logs, platform.nanos() - servingSinceNanos, live ? api.inUse : Integer.MAX_VALUE);
     }
 
     void degradeWhile(BooleanSupplier isFoundSlow) {
@@ -197,6 +220,9 @@ public final class Gateway implements Agent {
             api.open(services);
             venueListener.accept(services.venue());
             platform.note("the gateway is open to clients");
+        }
+        if (!live || !lease.isHeld()) {
+            servingSinceNanos = nowNanos;
         }
         if (drain != null) {
             due = Math.min(due, drain.step(nowNanos));

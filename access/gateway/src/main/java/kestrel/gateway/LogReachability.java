@@ -75,7 +75,7 @@ final class LogReachability implements Agent {
             BitSet own = reached.get();
             boolean lacks = own.cardinality() < logs;
             if (lacks && lacked) {
-                backend.askOtherGateways((gateway, theirs) -> onAnswer(gateway, theirs, nowNanos));
+                backend.askOtherGateways((gateway, theirs) -> onAnswer(gateway, theirs.reached(), nowNanos));
             }
             lackedSince = lacked ? lackedSince : nowNanos;
             lacked = lacks;

@@ -2,7 +2,6 @@ package kestrel.gateway;
 
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.BitSet;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -54,7 +53,7 @@ final class MeshBackend implements Backend {
     private final Map<Link, LinkHeartbeat> pulses = new HashMap<>();
     private final Set<Link> askedToVouch = new HashSet<>();
     private final Set<Link> askedOfReach = new HashSet<>();
-    private Supplier<BitSet> reached = BitSet::new;
+    private Supplier<Standing> standing = Standing::unfit;
     private final List<Stream> streams = new ArrayList<>();
     private @Nullable Listener listener;
     private List<List<String>> copies = List.of();
@@ -71,11 +70,7 @@ final class MeshBackend implements Backend {
         this.leaders = leaders;
         upstreams = new Upstreams(mesh);
         turn = mesh.spec().processes().indexOf(mesh.spec().process(mesh.self()));
-        mesh.onCall(MessageType.ASK_REACH, (_, answer) -> {
-            Encoder out = new Encoder();
-            out.list(reached.get().stream().boxed().toList(), (log, to) -> to.varint(log));
-            answer.accept(out);
-        });
+        mesh.onCall(MessageType.ASK_REACH, (_, answer) -> answer.accept(standing.get().write(new Encoder())));
     }
 
     @Override
@@ -114,7 +109,7 @@ final class MeshBackend implements Backend {
     }
 
     @Override
-    public void askOtherGateways(BiConsumer<String, BitSet> onAnswer) {
+    public void askOtherGateways(BiConsumer<String, Standing> onAnswer) {
         List<String> gateways = gateways();
         int own = gateways.indexOf(mesh.self());
         for (int step = 1; step < gateways.size() && step <= GATEWAYS_ASKED; step++) {
@@ -123,9 +118,7 @@ final class MeshBackend implements Backend {
                 other.call(MessageType.ASK_REACH, new Encoder(0), answer -> {
                     askedOfReach.remove(other);
                     if (answer != null) {
-                        BitSet theirs = new BitSet();
-                        answer.list(Decoder::count).forEach(theirs::set);
-                        onAnswer.accept(other.peer(), theirs);
+                        onAnswer.accept(other.peer(), Standing.read(answer));
                     }
                 });
             }
@@ -146,8 +139,8 @@ final class MeshBackend implements Backend {
     }
 
     @Override
-    public void answerOtherGateways(Supplier<BitSet> reached) {
-        this.reached = reached;
+    public void answerOtherGateways(Supplier<Standing> own) {
+        standing = own;
     }
 
     @Override

@@ -52,10 +52,6 @@ final class Services implements Agent {
                 platform);
         freshness = new Freshness(backend, forwarder, () -> reachedPartition(1));
         reach = new LogReachability(backend, ledger() + 1, this::reachedLogs);
-        backend.answerOtherGateways(
-                () -> lease.isHeld() && !degraded && !stopping && forwarder.unreachablePartitions() == 0
-                        ? reachedLogs()
-                        : new BitSet());
         backend.start(forwarder);
         configure(venue);
     }
@@ -98,11 +94,18 @@ final class Services implements Agent {
                 + (degraded ? 1 : 0);
     }
 
+    /** None unless it is fit to take clients. */
+    BitSet logsToOffer() {
+        return lease.isHeld() && !degraded && !stopping && forwarder.unreachablePartitions() == 0
+                ? reachedLogs()
+                : new BitSet();
+    }
+
     private int ledger() {
         return venue.listing().lanes();
     }
 
-    private BitSet reachedLogs() {
+    BitSet reachedLogs() {
         BitSet reached = reports.reachedLogs();
         reached.set(ledger(), backend.reachesLedger());
         return reached;

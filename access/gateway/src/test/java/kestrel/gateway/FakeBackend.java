@@ -2,7 +2,6 @@ package kestrel.gateway;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
@@ -67,7 +66,7 @@ final class FakeBackend implements Backend {
     int partitionsWithLeaders = FakeVenue.PARTITIONS;
 
     private final FakeVenue venue;
-    private Supplier<BitSet> reached = BitSet::new;
+    private Supplier<Standing> reached = Standing::unfit;
     private final ArrayDeque<Parcel> replies = new ArrayDeque<>();
     private final ArrayDeque<Queued> queued = new ArrayDeque<>();
     private long latestNanos;
@@ -125,12 +124,12 @@ final class FakeBackend implements Backend {
     }
 
     @Override
-    public void askOtherGateways(BiConsumer<String, BitSet> onAnswer) {
-        others.forEach(other -> onAnswer.accept("other", other.reached.get()));
+    public void askOtherGateways(BiConsumer<String, Standing> onAnswer) {
+        others.forEach(other -> onAnswer.accept("other", Standing.read(new Decoder().wrap(other.reached.get().write(new Encoder())))));
     }
 
     @Override
-    public void answerOtherGateways(Supplier<BitSet> logs) {
+    public void answerOtherGateways(Supplier<Standing> logs) {
         reached = logs;
     }
 

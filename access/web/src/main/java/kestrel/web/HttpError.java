@@ -54,6 +54,10 @@ public final class HttpError extends RuntimeException {
         return new HttpError(503, "not_ready", "the gateway is stopping; use another");
     }
 
+    static HttpError saturated() {
+        return new HttpError(503, "not_ready", "the gateway is saturated, and another has come back; use another");
+    }
+
     public static HttpError outOfTouch() {
         return new HttpError(503, "not_ready", "the gateway is out of touch with funds; try again, or try another");
     }

@@ -81,6 +81,10 @@ final class StreamCalls {
         keyId = socket.login.key().id();
     }
 
+    boolean usesTimers() {
+        return usesTimers;
+    }
+
     boolean hasAskedForGuard() {
         return hasAskedForGuard;
     }

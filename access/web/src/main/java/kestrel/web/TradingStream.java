@@ -144,6 +144,11 @@ final class TradingStream implements WebSocket.Stream, ReportListener, StreamCal
     }
 
     @Override
+    public boolean mayMove() {
+        return !session.isEmpty() && !calls.usesTimers();
+    }
+
+    @Override
     public boolean splitsLongMessages() {
         return calls.hasAskedForGuard();
     }

@@ -32,10 +32,12 @@ import java.io.IOException;
 import java.nio.channels.NotYetConnectedException;
 import java.util.List;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import javax.net.ssl.SSLException;
 import kestrel.apis.ApiServer;
 import kestrel.apis.ApiServers;
 import kestrel.apis.Login;
+import kestrel.apis.Shedding;
 import kestrel.apis.Stall;
 import kestrel.protocol.Encoder;
 import org.jspecify.annotations.Nullable;
@@ -75,6 +77,11 @@ final class WebSocket extends ChannelInboundHandlerAdapter implements ThreadCont
         /** Whether all that the peer sent has been acted on or refused. Until then, its close is not confirmed. */
         default boolean hasServedAll() {
             return true;
+        }
+
+        /** Whether its client can resume on another gateway, and learn the fate of all that it sent, with no order at risk meanwhile. */
+        default boolean mayMove() {
+            return false;
         }
 
         /** Called once. Nothing is sent afterwards. */
@@ -121,6 +128,7 @@ final class WebSocket extends ChannelInboundHandlerAdapter implements ThreadCont
     final Login login;
     private final Channel channel;
     private final Footprint footprint;
+    private final long openedNanos;
     private final Runnable flush = this::flush;
     private @Nullable Stream stream;
     private @Nullable Withheld withheld;
@@ -141,8 +149,10 @@ final class WebSocket extends ChannelInboundHandlerAdapter implements ThreadCont
     /** The peer has sent its close frame, and waits for ours. */
     private boolean closing;
 
-    /** When the gateway began to drain. Nothing that the peer has sent since is served. */
+    /** When the gateway began to drain it. Nothing that the peer has sent since is served. */
     private long stoppingNanos = NEVER;
+
+    private Supplier<HttpError> whyStopping = HttpError::stopping;
 
     /** A message has come since then, so the peer's close must not be confirmed. */
     private boolean hasDropped;
@@ -157,6 +167,7 @@ final class WebSocket extends ChannelInboundHandlerAdapter implements ThreadCont
         this.thread = thread;
         this.login = login;
         this.channel = channel;
+        openedNanos = thread.nanos();
         heardNanos = thread.nanos();
     }
 
@@ -281,7 +292,7 @@ final class WebSocket extends ChannelInboundHandlerAdapter implements ThreadCont
             }
         } else if (stoppingNanos != NEVER
                 && (stream.hasServedAll() || thread.nanos() - stoppingNanos > Limits.STOPPING_NANOS)) {
-            close(HttpError.stopping());
+            close(whyStopping.get());
         }
     }
 
@@ -428,9 +439,19 @@ final class WebSocket extends ChannelInboundHandlerAdapter implements ThreadCont
     @Override
     public void userEventTriggered(ChannelHandlerContext context, Object event) {
         if (ApiServer.STOPPING.equals(event)) {
-            stoppingNanos = thread.nanos();
-            attempt(this::confirmCloseIfServed);
+            drain(HttpError::stopping);
+        } else if (event instanceof Shedding shedding
+                && stream != null
+                && !(closed || closing || withheld != null || stoppingNanos != NEVER)
+                && stream.mayMove()) {
+            shedding.offer(thread.nanos() - openedNanos, () -> drain(HttpError::saturated));
         }
+    }
+
+    private void drain(Supplier<HttpError> why) {
+        stoppingNanos = thread.nanos();
+        whyStopping = why;
+        attempt(this::confirmCloseIfServed);
     }
 
     @Override

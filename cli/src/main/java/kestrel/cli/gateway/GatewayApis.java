@@ -43,6 +43,7 @@ public final class GatewayApis {
                 ApiServers.THREADS,
                 () -> new WebApi(apis, new GatewayLedger(apis::spec), WebConsole.routes(apis)));
         apis.listen("fix", endpoints.fix(), ApiServers.THREADS, () -> new FixApi());
+        apis.whileSaturated(() -> gateway.post(() -> node.findRoom(apis::shed)));
         node.onVenue(apis::onVenue);
         node.onDrain(done -> apis.drain(() -> gateway.post(done)));
         return apis;

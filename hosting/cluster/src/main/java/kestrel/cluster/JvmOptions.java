@@ -58,6 +58,27 @@ public final class JvmOptions {
             -XX:CompileCommand=CompileThresholdScaling,kestrel.gateway.*::*,0.1
             """;
 
+    /** See journal/fair-turns.md. */
+    private static final String QUICKLY_COMPILED = """
+            # The APIs have much code, which runs at half its speed until it is optimised. Less inlining halves that time.
+            -XX:InlineSmallCode=1000
+            -XX:FreqInlineSize=150
+            """;
+
+    private static final String NO_TRAPS = """
+            # The compiler would drop branches that have not been taken yet. The first snapshot or failover would
+            # then send the hottest code back to the interpreter for a few hundred milliseconds.
+            -XX:PerMethodTrapLimit=0
+            -XX:PerBytecodeTrapLimit=0
+            """;
+
+    private static final String ONE_TRAP = """
+            # The compiler may drop branches that have not been taken yet, but only until it has once been wrong in that
+            # method, which the warm-up's failovers see to. Never letting it would cost FIX an eighth more for each request.
+            -XX:PerMethodTrapLimit=1
+            -XX:PerBytecodeTrapLimit=1
+            """;
+
     private static final String SERIAL_COLLECTOR = """
             # State lives for ever in large arrays, and little else is allocated. So large arrays go straight to the old
             # generation, and only a small young generation is ever collected.
@@ -103,8 +124,8 @@ public final class JvmOptions {
 
     static String of(Role role, List<ProcessSpec> members) {
         return of(role)
+                + (role == Role.GATEWAY ? ONE_TRAP + QUICKLY_COMPILED + READY_FOR_A_CROWD : NO_TRAPS)
                 + (role == Role.FUNDS ? NO_SPECULATION : "")
-                + (role == Role.GATEWAY ? READY_FOR_A_CROWD : "")
                 + (isOneOfMany(role, members) ? ONE_OF_MANY : "");
     }
 
@@ -157,6 +178,7 @@ public final class JvmOptions {
         String collector = role != Role.GATEWAY
                 ? SERIAL_COLLECTOR.formatted("24m")
                 : hasShenandoah() ? CONCURRENT_COLLECTOR : SERIAL_COLLECTOR.formatted("192m");
+        int compilers = role == Role.FUNDS || role == Role.SETTLEMENT ? 4 : role == Role.GATEWAY ? 3 : 2;
         return collector + """
                 # The heap is reserved at its full size, which costs nothing until it is touched.
                 -XX:InitialRAMPercentage=75
@@ -168,16 +190,12 @@ public final class JvmOptions {
                 -XX:MetaspaceSize=256m
                 -XX:+DisableExplicitGC
                 -XX:+UseTransparentHugePages
-                # The compiler would drop branches that have not been taken yet. The first snapshot or failover would
-                # then send the hottest code back to the interpreter for a few hundred milliseconds.
-                -XX:PerMethodTrapLimit=0
-                -XX:PerBytecodeTrapLimit=0
                 -XX:CICompilerCount=%s
                 # The JVM's counters are a mapped file, which can stall a pause behind the disk.
                 -XX:-UsePerfData
                 -XX:+ExitOnOutOfMemoryError
                 # Netty would otherwise make an object for each read and write, and generate code to allocate its buffers.
                 --sun-misc-unsafe-memory-access=allow
-                """.formatted(heap, role == Role.FUNDS || role == Role.SETTLEMENT ? 4 : 2);
+                """.formatted(heap, compilers);
     }
 }

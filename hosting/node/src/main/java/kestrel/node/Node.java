@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import kestrel.gateway.Gateway;
 import kestrel.log.Folder;
@@ -188,6 +189,13 @@ public final class Node implements Agent {
     public void confirmDoneChanges(Consumer<Boolean> answer) {
         if (role instanceof Gateway gateway) {
             gateway.confirmDoneChanges(answer);
+        }
+    }
+
+    /** See {@link Gateway#findRoom}. */
+    public void findRoom(LongConsumer onRoom) {
+        if (role instanceof Gateway gateway) {
+            gateway.findRoom(onRoom);
         }
     }
 

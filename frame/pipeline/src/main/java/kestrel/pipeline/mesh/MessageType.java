@@ -109,7 +109,7 @@ public enum MessageType {
     SPLIT_REPORT,
     /** Asks a funds member for the stamp of its last entry, committed or not. Zero unless it has recovered. */
     ASK_LAST_STAMP,
-    /** Asks a gateway which logs it reaches. One that lacks funds names none. */
+    /** Asks a gateway which logs it reaches, and how many clients it has. One that lacks funds names no log. */
     ASK_REACH,
     /** No longer sent. It keeps the later codes in place. */
     ASK_RESULTS_END,

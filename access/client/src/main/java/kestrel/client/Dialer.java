@@ -74,11 +74,15 @@ final class Dialer {
     /** A crowd that finds no better gateway asks again after up to so many paces. */
     private static final int PACES_BETWEEN_SEARCHES = 8;
 
+    /** Clients that wait for nothing come back within this part of the pace, which takes about half of what the next gateway can admit. */
+    private static final int YIELDING_PART = 2;
+
     private static final long NEVER = Agent.IDLE;
 
     private final Platform platform;
     private final Network network;
     private final Owner owner;
+    private final Runnable wake;
     private final List<Address> gateways;
     /** How many of them, from the first, are of this site. */
     private final int nearGateways;
@@ -131,6 +135,7 @@ final class Dialer {
         this.platform = platform;
         network = options.network(platform);
         this.owner = owner;
+        wake = owner::wake;
         gateways = options.allGateways();
         nearGateways = options.gateways.size();
         views = gateways.stream().map(shared::of).toList();
@@ -431,6 +436,10 @@ final class Dialer {
 
         /** Silence is timed from a ping, so that a pause of this process is not blamed on the gateway. */
         long watch(long nowNanos, boolean waiting) {
+            if (waiting && view.hasEnded()) {
+                onClose("it has dropped this thread's other connections");
+                return NEVER;
+            }
             waitingSinceNanos = waiting ? Math.min(waitingSinceNanos, nowNanos) : NEVER;
             boolean isQuick = waiting && standby != null && backoff.waitNanos(nowNanos) == 0;
             if (heard) {
@@ -540,6 +549,7 @@ final class Dialer {
             endLogon();
             if (current == this) {
                 current = null;
+                view.users.remove(wake);
                 detector.forget();
                 lostNanos = Math.min(lostNanos, platform.nanos());
             }
@@ -570,10 +580,11 @@ final class Dialer {
             lastProblem = "gateway " + address() + ": " + cause;
             failed.set(index);
             if (current == this) {
+                view.onBreak();
                 aimAwayFrom(this);
                 lostPaceNanos = paceNanos;
                 yieldUntilNanos = platform.nanos()
-                        + (paceNanos < CROWD_PACE_NANOS ? 0 : platform.random().nextLong(paceNanos / QUICKER));
+                        + (paceNanos < CROWD_PACE_NANOS ? 0 : platform.random().nextLong(paceNanos / YIELDING_PART));
                 candidates.stream().filter(line -> line.isForStandby).toList().forEach(Line::hangUp);
                 failures = platform.nanos() - startNanos > STABLE_NANOS ? 0 : failures;
             }
@@ -590,6 +601,7 @@ final class Dialer {
         private void hear(boolean partOfFrame) {
             heard = true;
             view.isHeard |= current == this;
+            view.onAlive();
             silent = false;
             isMidFrame = partOfFrame;
             owner.wake();
@@ -746,6 +758,7 @@ final class Dialer {
             // Until it hears the new gateway's pace, a member of a crowd would pass for busy enough to need a standby.
             paceNanos = Math.max(paceNanos, Math.max(view.paceNanos, lostPaceNanos));
             current = this;
+            view.users.add(wake);
             isForStandby = false;
             reserve = reserve == this ? null : reserve;
             candidates.remove(this);

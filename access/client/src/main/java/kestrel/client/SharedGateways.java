@@ -2,7 +2,9 @@ package kestrel.client;
 
 import java.util.ArrayDeque;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.BooleanSupplier;
 import kestrel.platform.Address;
 import kestrel.protocol.client.GatewayMessage.Dedicated;
@@ -15,6 +17,9 @@ import org.jspecify.annotations.Nullable;
 final class SharedGateways {
     /** To one gateway. More would lengthen the thread's turns and use up its files, and would get no client in sooner. */
     static final int MOST_LOGONS = 256;
+
+    /** So many connections that break with no frame between them show that their gateway has ended. */
+    static final int BREAKS_OF_AN_END = 8;
 
     /** One gateway. */
     static final class View {
@@ -32,6 +37,28 @@ final class SharedGateways {
 
         private final ArrayDeque<BooleanSupplier> queue = new ArrayDeque<>(0);
         private int logons;
+
+        /** Wakes each client whose session it carries. */
+        final Set<Runnable> users = new LinkedHashSet<>();
+
+        private int breaks;
+
+        /** For any of its bytes, also on a connection that carries no session. */
+        void onAlive() {
+            breaks = 0;
+        }
+
+        /** A connection that carried a session has closed. */
+        void onBreak() {
+            if (++breaks == BREAKS_OF_AN_END) {
+                users.forEach(Runnable::run);
+            }
+        }
+
+        /** The system takes over 100 ms to close a killed gateway's thousands of sockets. The first few tell what the rest will. */
+        boolean hasEnded() {
+            return breaks >= BREAKS_OF_AN_END;
+        }
 
         /** When any of the clients last heard from it. In a long turn, those that have just heard may not have had their step yet. */
         long heardNanos(long nowNanos) {

@@ -74,9 +74,6 @@ final class Dialer {
     /** A crowd that finds no better gateway asks again after up to so many paces. */
     private static final int PACES_BETWEEN_SEARCHES = 8;
 
-    /** Clients that wait for nothing come back within this part of the pace, which takes about half of what the next gateway can admit. */
-    private static final int YIELDING_PART = 2;
-
     private static final long NEVER = Agent.IDLE;
 
     private final Platform platform;
@@ -584,7 +581,7 @@ final class Dialer {
                 aimAwayFrom(this);
                 lostPaceNanos = paceNanos;
                 yieldUntilNanos = platform.nanos()
-                        + (paceNanos < CROWD_PACE_NANOS ? 0 : platform.random().nextLong(paceNanos / YIELDING_PART));
+                        + (paceNanos < CROWD_PACE_NANOS ? 0 : platform.random().nextLong(paceNanos / QUICKER));
                 candidates.stream().filter(line -> line.isForStandby).toList().forEach(Line::hangUp);
                 failures = platform.nanos() - startNanos > STABLE_NANOS ? 0 : failures;
             }

@@ -23,8 +23,7 @@ class RoomTest {
         rig.gatewayHost(1).kill();
         rig.run(5000);
         rig.startGateway(1);
-        assertThat(room()).as("before it is open").isEmpty();
-        rig.run(2000);
+        rig.run(1750);
         assertThat(room()).singleElement().matches(serving -> serving.toMillis() / 500 == 3);
     }
 

@@ -111,7 +111,8 @@ final class SessionOpener {
             return;
         }
         MessageStore store = new MessageStore(context, sessionStore, !logon.isDropCopy(), random.nextLong());
-        // A busy session's takes a tenth of a second, which the thread's other sessions must not wait for. A short one waits for none.
+        // A busy session's takes a tenth of a second, which the thread's other sessions must not wait for. A short one
+        // waits for none.
         if (parse(store, 0, next)) {
             context.forLogon(sliceNanos -> !over && parse(store, sliceNanos, next));
         }

@@ -70,7 +70,9 @@ final class MeshBackend implements Backend {
         this.leaders = leaders;
         upstreams = new Upstreams(mesh);
         turn = mesh.spec().processes().indexOf(mesh.spec().process(mesh.self()));
-        mesh.onCall(MessageType.ASK_REACH, (_, answer) -> answer.accept(standing.get().write(new Encoder())));
+        mesh.onCall(
+                MessageType.ASK_REACH,
+                (_, answer) -> answer.accept(standing.get().write(new Encoder())));
     }
 
     @Override

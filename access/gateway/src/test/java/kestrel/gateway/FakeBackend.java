@@ -125,7 +125,8 @@ final class FakeBackend implements Backend {
 
     @Override
     public void askOtherGateways(BiConsumer<String, Standing> onAnswer) {
-        others.forEach(other -> onAnswer.accept("other", Standing.read(new Decoder().wrap(other.reached.get().write(new Encoder())))));
+        others.forEach(other -> onAnswer.accept(
+                "other", Standing.read(new Decoder().wrap(other.reached.get().write(new Encoder())))));
     }
 
     @Override

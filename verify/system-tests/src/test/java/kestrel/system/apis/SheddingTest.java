@@ -36,8 +36,8 @@ class SheddingTest {
             Key key = new Key(trader.id(), Key.hash(trader.secret()), Key.Access.TRADE, account, account);
             apis.onVenue(new Venue(told.version(), told.listing(), List.of(key), told.placement()));
 
-            try (WebClient web =
-                    new WebClient(URI.create("http://" + address), "Bearer " + key.id() + ":" + trader.secret(), null)) {
+            try (WebClient web = new WebClient(
+                    URI.create("http://" + address), "Bearer " + key.id() + ":" + trader.secret(), null)) {
                 Socket named = web.stream("session=named");
                 Socket nameless = web.stream("accounts=none");
                 Socket guarded = web.stream("session=guarded");

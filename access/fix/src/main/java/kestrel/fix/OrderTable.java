@@ -246,7 +246,8 @@ final class OrderTable extends OrderRows {
         if (hasAliases && !state.label().isEmpty() && !mayBeCalled(account, id, state.label())) {
             state = Executions.labelled(state, row == NONE ? "" : label(row));
         }
-        putOrder(row, account, id, order.pair(), order.side(), image.set(state), position, false, order.firstTradeSeq());
+        putOrder(
+                row, account, id, order.pair(), order.side(), image.set(state), position, false, order.firstTradeSeq());
         putAlias(account, state.label(), id);
     }
 

@@ -121,7 +121,8 @@ final class UsualRequests {
             return false;
         } else if (message.type == FIX44MsgTypes.OrderCancelRequest) {
             request.cancel(account, id, market.pair().id(), target);
-        } else if (!replace(message, market, request.replace(account, id, market.pair().id(), target, 0, 0))) {
+        } else if (!replace(
+                message, market, request.replace(account, id, market.pair().id(), target, 0, 0))) {
             return false;
         }
         if (isNamed && target == orders.idOf(account, targetName)) {

@@ -18,6 +18,7 @@ import kestrel.platform.Agent;
 import kestrel.platform.BugNotes;
 import kestrel.platform.Platform;
 import kestrel.runtime.ArrivalQueue;
+import kestrel.runtime.CoreWaits;
 import kestrel.runtime.EventLoop;
 
 /**
@@ -35,6 +36,7 @@ public final class ApiLoop implements Agent {
     private final BugNotes bugs;
     private final ArrayDeque<Runnable> endOfTurn = new ArrayDeque<>();
     private final FairTurns turns;
+    private final CoreWaits waits = CoreWaits.ofThisThread();
     private final Set<Channel> channels = new HashSet<>();
     private final ArrivalQueue arrivals = new ArrivalQueue();
 
@@ -83,6 +85,11 @@ public final class ApiLoop implements Agent {
         turns.add(work);
     }
 
+    /** See {@link FairTurns#addLogon}. */
+    public void forLogon(FairTurns.Work work) {
+        turns.addLogon(work);
+    }
+
     @Override
     public long step(long nowNanos) {
         // Tasks may offer requests, and clients may make tasks, so the clients get their step between two rounds.
@@ -111,6 +118,20 @@ public final class ApiLoop implements Agent {
     /** See {@link EventLoop#workedNanos}. */
     long workedNanos() {
         return loop.workedNanos();
+    }
+
+    /** See {@link CoreWaits#share}. */
+    double waitingShare(long passedNanos) {
+        return waits.share(passedNanos);
+    }
+
+    /** Sends away a few of the connections that can move and are older than this. Safe from any thread. */
+    void shed(long leastAgeNanos) {
+        loop.post(() -> {
+            Shedding shedding = new Shedding(leastAgeNanos);
+            channels.forEach(channel -> channel.pipeline().fireUserEventTriggered(shedding));
+            shedding.finish();
+        });
     }
 
     ChannelFuture register(Channel channel) {
@@ -146,7 +167,7 @@ public final class ApiLoop implements Agent {
         }
     }
 
-    private void after(long millis, Runnable task) {
+    void after(long millis, Runnable task) {
         var _ = loop.netty().schedule(task, millis, TimeUnit.MILLISECONDS);
     }
 

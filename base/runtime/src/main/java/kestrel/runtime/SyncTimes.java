@@ -1,5 +1,6 @@
 package kestrel.runtime;
 
+import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
 
 /** Tells the slow syncs of a funds log's writer from those that are usual for its device. */
@@ -18,6 +19,8 @@ final class SyncTimes {
     /** For a thread whose syncs clients wait for. */
     static void watchThisThread() {
         OWN.set(new SyncTimes());
+        // The first look-up maps the table, which no sync should wait for.
+        var _ = SharedDevice.holding(Path.of(""));
     }
 
     static @Nullable SyncTimes ofThisThread() {

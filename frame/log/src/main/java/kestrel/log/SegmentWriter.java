@@ -56,7 +56,9 @@ final class SegmentWriter {
                 Piece piece = pieces.get(next++);
                 parts.add(ByteBuffer.wrap(piece.bytes(), piece.offset(), piece.length()));
                 room -= piece.length();
-            } while (next < pieces.size() && pieces.get(next).length() <= room && pieces.get(next - 1).isFollowedBy(pieces.get(next)));
+            } while (next < pieces.size()
+                    && pieces.get(next).length() <= room
+                    && pieces.get(next - 1).isFollowedBy(pieces.get(next)));
             long offset =
                     Segments.HEADER_BYTES + first.position() - first.segment().position();
             fileFor(first.segment()).writeGathered(offset, parts);

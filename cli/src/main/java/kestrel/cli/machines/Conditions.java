@@ -29,8 +29,8 @@ record Conditions(
         int evictedKib) {
     static Conditions parse(String text) {
         List<String> parts = List.of(text.split(":", -1));
-        Map<String, Integer> values = new HashMap<>(
-                Map.of("rate", 300_000, "run", RequestRun.MAX_REQUESTS, "sessions", 4, "uncommitted", 4));
+        Map<String, Integer> values =
+                new HashMap<>(Map.of("rate", 300_000, "run", RequestRun.MAX_REQUESTS, "sessions", 4, "uncommitted", 4));
         List.of("snapshot", "spare", "stored", "evicted").forEach(name -> values.put(name, 0));
         for (String part : parts.subList(1, parts.size())) {
             String[] sides = part.split("=", -1);

@@ -1,11 +1,8 @@
 package kestrel.gateway;
 
 import java.util.ArrayDeque;
-import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import kestrel.protocol.Decoder;
 import kestrel.protocol.Encoder;
@@ -14,14 +11,13 @@ import kestrel.protocol.MalformedException;
 import kestrel.protocol.Venue;
 import kestrel.protocol.funds.AccountCall;
 import kestrel.protocol.funds.AccountReply;
+import kestrel.protocol.funds.AnswerRun;
 import kestrel.protocol.funds.Call;
 import kestrel.protocol.funds.Envelope;
 import kestrel.protocol.funds.KeyHold;
 import kestrel.protocol.funds.Reply;
 import kestrel.protocol.funds.RequestRun;
-import org.agrona.collections.Long2LongHashMap;
 import org.agrona.collections.Long2ObjectHashMap;
-import org.agrona.collections.LongHashSet;
 
 /**
  * Carries callers' messages to funds and the replies back, for every API. It checks their form; funds checks their
@@ -31,8 +27,11 @@ final class Forwarder implements Backend.Listener {
     static final long PAUSE_BYTES = 4 << 20;
     static final long LIMIT_BYTES = 64 << 20;
 
-    /** A hold pauses so many of a key's connections at once. Of a larger crowd it pauses only those that send meanwhile. */
-    static final int FEW_ROUTES = 64;
+    /** A hold pauses a connection at its first order, or at this much of anything else. So it can still attach and cancel. */
+    static final int SPARED_BYTES = 2048;
+
+    /** Two of these must be within the three seconds after which a client of 0.7.0 resends all that has no answer. */
+    private static final long REASSURING_GAP_NANOS = 1_000_000_000;
 
     /** A caller that sent anything this long before a leader's last reply, or later, may be waiting for that leader. */
     private static final long UNANSWERED_NANOS = 100_000_000;
@@ -53,19 +52,19 @@ final class Forwarder implements Backend.Listener {
         /** Those at which it may have reads waiting. */
         private long called;
 
-        /** Those whose holds of its key apply to it: those that it has sent requests, or anything during a hold. Until then, all. */
-        private long burdened;
-
-        /** Those whose links have no room for it. */
-        private long pausedBy;
-
         /** Those with a new leader, of which it has yet to be told. */
         private long untoldLeaders;
 
+        /** Those that it has sent requests since their last answers, or at which it is paused. */
+        private long awaited;
+
+        private boolean hasHeardAnswers;
+        private long session;
+        private int sparedBytes;
         private long forwardedNanos = Long.MIN_VALUE;
         private byte[] envelope = {};
         private long envelopeVersion = -1;
-        private boolean isHeld;
+        private boolean isPaused;
         private boolean hasTimers;
 
         private Route(Key key, Caller caller) {
@@ -93,12 +92,13 @@ final class Forwarder implements Backend.Listener {
             }
             // Every client attaches to every partition, and must not wait for one that it has no other use for.
             boolean burdens = partitions == 1 || !Call.Attach.isNext(message);
-            if (requests > 0 || (burdens && holds.containsKey(holdOf(keyTag, partition)))) {
-                burdened |= 1L << partition;
-            }
+            int bytes = message.remaining();
             if (requests == 0) {
                 called |= 1L << partition;
                 hasTimers |= AccountCall.Timer.isNext(message);
+            } else {
+                awaited |= 1L << partition;
+                session = check.session;
             }
             Venue venue = backend.venue();
             long version = venue == null ? 0 : venue.version();
@@ -111,14 +111,10 @@ final class Forwarder implements Backend.Listener {
             if (unsent > pauseBytes && partitions > 1 && !backend.reachesFunds(partition)) {
                 // A pause would last until the link timed out, and stop the caller's other accounts too.
                 backend.hangUpOnLeader(partition);
-            } else if (unsent > pauseBytes && burdens && !has(pausedBy, partition)) {
-                pausedBy |= 1L << partition;
-                full |= 1L << partition;
-                paused.add(this);
-                applyPressure();
-            }
-            if (burdens && !holds.isEmpty()) {
-                followHolds();
+            } else if (burdens && unsent > pauseBytes) {
+                pause(partition, PausedSenders.LINK);
+            } else if (burdens) {
+                meetHolds(partition, requests > 0 && !check.onlyCancels ? SPARED_BYTES : bytes);
             }
             forwardedNanos = turnNanos;
             tellNewLeaders();
@@ -133,31 +129,47 @@ final class Forwarder implements Backend.Listener {
             }
         }
 
-        private void followHolds() {
-            boolean held = false;
-            for (int partition = 0; partition < partitions && !held; partition++) {
-                held = holds.containsKey(holdOf(id, partition))
-                        || ((burdened == 0 || has(burdened, partition))
-                                && holds.containsKey(holdOf(keyTag, partition)));
-            }
-            if (isHeld != held) {
-                isHeld = held;
-                var _ = held ? heldRoutes.add(this) : heldRoutes.remove(this);
-                applyPressure();
+        private void meetHolds(int partition, int bytes) {
+            long tag = paused.isHeld(partition, id) ? id : keyTag;
+            sparedBytes = paused.isHeld(partition, tag) ? Math.min(SPARED_BYTES, sparedBytes + bytes) : 0;
+            if (sparedBytes == SPARED_BYTES) {
+                pause(partition, tag);
             }
         }
 
-        /** One with timers is held only once it sends again, since they do not run meanwhile, and it may be dead. */
-        private void onHoldsChanged() {
-            if (isHeld || !hasTimers) {
-                followHolds();
+        private void pause(int partition, long tag) {
+            awaited |= 1L << partition;
+            if (!isPaused) {
+                isPaused = true;
+                paused.add(this, partition, tag);
+                caller.onBackPressure(true);
+            }
+            if (hasTimers) {
+                unread.add(this);
             }
         }
 
-        private void applyPressure() {
-            boolean waits = isHeld || pausedBy != 0;
-            var _ = (hasTimers && waits) ? unread.add(this) : unread.remove(this);
-            caller.onBackPressure(waits);
+        private void resume() {
+            isPaused = false;
+            sparedBytes = 0;
+            unread.remove(this);
+            caller.onBackPressure(false);
+        }
+
+        /** A run with no answers, which keeps a client of 0.7.0 from resending. Its copies would lengthen the queue that it waits for. */
+        private void reassure() {
+            for (long left = awaited & reassuring; left != 0 && session != 0; left &= left - 1) {
+                noAnswers.start(session, out.clear());
+                caller.onFunds(Long.numberOfTrailingZeros(left), view.wrap(out));
+            }
+        }
+
+        private void onReply(int partition, Decoder message) {
+            if (AnswerRun.isNext(message)) {
+                hasHeardAnswers = true;
+                awaited &= isPaused ? -1 : ~(1L << partition);
+            }
+            caller.onFunds(partition, message);
         }
 
         private void tellCalled(Call call) {
@@ -170,12 +182,10 @@ final class Forwarder implements Backend.Listener {
 
         void close() {
             routes.remove(id);
-            heldRoutes.remove(this);
-            routesByKey.computeIfPresent(
-                    keyTag, (_, others) -> others.remove(this) && others.isEmpty() ? null : others);
             tellCalled(new Call.Hangup());
             called = 0;
             untoldLeaders = 0;
+            awaited = 0;
             paused.remove(this);
             unread.remove(this);
         }
@@ -192,15 +202,15 @@ final class Forwarder implements Backend.Listener {
 
     private final Stopwatch stopwatch;
     private final Long2ObjectHashMap<Route> routes = new Long2ObjectHashMap<>();
-    private final Map<Long, Set<Route>> routesByKey = new HashMap<>();
-    private final Set<Route> heldRoutes = new LinkedHashSet<>();
-    private final Set<Route> paused = new LinkedHashSet<>();
-    /** The partitions that any of those may wait for. */
-    private long full;
-    /** Those with timers that are paused or held. */
+    private final PausedSenders<Route> paused = new PausedSenders<>(this::hasRoomOnLink, Route::resume);
+    /** Those with timers that are paused. */
     private final Set<Route> unread = new LinkedHashSet<>();
-    /** Until when each key or connection that a partition has asked to hold is not read, by {@link #holdOf}. */
-    private final Long2LongHashMap holds = new Long2LongHashMap(Long.MIN_VALUE);
+
+    /** The partitions that have sent holds since callers were last reassured, and those that had by then. */
+    private long backlogged;
+
+    private long reassuring;
+    private final ArrayDeque<Route> unassured = new ArrayDeque<>();
 
     /** Those that wait for their turn to be told of a new leader. */
     private final ArrayDeque<Route> untold = new ArrayDeque<>();
@@ -208,13 +218,14 @@ final class Forwarder implements Backend.Listener {
     /** When each partition last replied. */
     private final long[] repliedNanos = new long[Long.SIZE];
 
-    private final LongHashSet newHolds = new LongHashSet();
+    private final AnswerRun noAnswers = new AnswerRun();
     private final RequestRun check = new RequestRun();
     private final Decoder view = new Decoder();
     private final Encoder out = new Encoder();
     private long lastId;
     private long turnNanos;
     private long tellLeadersNanos = Long.MIN_VALUE;
+    private long reassureNanos = Long.MIN_VALUE;
     private long tellUnreadNanos = Long.MIN_VALUE;
 
     Forwarder(Backend backend, int partitions, Stopwatch stopwatch, long linksBytes) {
@@ -228,7 +239,6 @@ final class Forwarder implements Backend.Listener {
     Route open(Key key, Caller caller) {
         Route route = new Route(key, caller);
         routes.put(route.id, route);
-        routesByKey.computeIfAbsent(route.keyTag, _ -> new LinkedHashSet<>()).add(route);
         return route;
     }
 
@@ -255,78 +265,33 @@ final class Forwarder implements Backend.Listener {
         if (!untold.isEmpty() && nowNanos >= tellLeadersNanos) {
             tellSomeOfNewLeaders();
         }
-        if (!holds.isEmpty() || !newHolds.isEmpty()) {
-            tendHolds(nowNanos);
+        if (backlogged != 0 && unassured.isEmpty() && nowNanos >= reassureNanos) {
+            findUnassured();
+        }
+        for (int left = TOLD_AT_ONCE; left > 0 && !unassured.isEmpty(); left--) {
+            unassured.remove().reassure();
         }
         if (!unread.isEmpty() && nowNanos >= tellUnreadNanos) {
             tellUnreadNanos = nowNanos + Call.Unread.REPEAT_NANOS;
             unread.forEach(route -> route.tellCalled(new Call.Unread()));
         }
-        return resumePaused() || !holds.isEmpty() || !untold.isEmpty();
+        return paused.step(nowNanos) || !untold.isEmpty() || !unassured.isEmpty();
     }
 
-    private void tendHolds(long nowNanos) {
-        List<Route> affected = new ArrayList<>();
-        newHolds.forEachLong(hold -> {
-            if (holds.put(hold, nowNanos + KeyHold.LASTS_NANOS) == holds.missingValue()) {
-                addRoutesOf(hold, affected);
+    private void findUnassured() {
+        reassureNanos = turnNanos + REASSURING_GAP_NANOS;
+        reassuring = backlogged;
+        backlogged = 0;
+        for (Route route : routes.values()) {
+            if (!route.hasHeardAnswers && (route.awaited & reassuring) != 0) {
+                unassured.add(route);
             }
-        });
-        newHolds.clear();
-        int before = holds.size();
-        for (var each = holds.entrySet().iterator(); each.hasNext(); ) {
-            if (each.next().getValue() <= nowNanos) {
-                each.remove();
-            }
-        }
-        if (holds.size() < before) {
-            affected.addAll(heldRoutes);
-        }
-        affected.forEach(Route::onHoldsChanged);
-    }
-
-    private void addRoutesOf(long hold, List<Route> affected) {
-        for (int partition = 0; partition < partitions; partition++) {
-            long named = holdOf(hold, partition);
-            Set<Route> ofKey = routesByKey.getOrDefault(named, Set.of());
-            if (ofKey.size() <= FEW_ROUTES) {
-                affected.addAll(ofKey);
-            }
-            if (routes.containsKey(named)) {
-                affected.add(routes.get(named));
-            }
+            route.hasHeardAnswers = false;
         }
     }
 
-    private boolean resumePaused() {
-        if (paused.isEmpty()) {
-            return false;
-        }
-        long before = full;
-        for (long left = full; left != 0; left &= left - 1) {
-            if (backend.unsentBytes(Long.numberOfTrailingZeros(left)) <= pauseBytes / 2) {
-                full &= ~Long.lowestOneBit(left);
-            }
-        }
-        if (full == before) {
-            return true;
-        }
-        for (Route route :
-                paused.stream().filter(each -> (each.pausedBy & full) == 0).toList()) {
-            paused.remove(route);
-            route.pausedBy = 0;
-            route.applyPressure();
-        }
-        return !paused.isEmpty();
-    }
-
-    private static boolean has(long partitionSet, int partition) {
-        return (partitionSet >>> partition & 1) != 0;
-    }
-
-    /** A key's tag is a hash and a connection's number is small, so the top byte is free to tell the partitions apart. */
-    private static long holdOf(long keyTagOrConnection, int partition) {
-        return keyTagOrConnection ^ ((long) partition << 56);
+    private boolean hasRoomOnLink(int partition) {
+        return backend.unsentBytes(partition) <= pauseBytes / 2;
     }
 
     @Override
@@ -340,7 +305,8 @@ final class Forwarder implements Backend.Listener {
         if (connection == KeyHold.NO_CONNECTION) {
             long tag = KeyHold.readKeyTag(message);
             if (!KeyHold.readIsClosing(message)) {
-                newHolds.add(holdOf(tag, partition));
+                paused.onHold(partition, tag);
+                backlogged |= 1L << partition;
             } else if (routes.containsKey(tag)) {
                 routes.get(tag).caller.onCutOff();
             }
@@ -353,7 +319,7 @@ final class Forwarder implements Backend.Listener {
                 }
             });
         } else if (route != null) {
-            route.caller.onFunds(partition, message);
+            route.onReply(partition, message);
         }
     }
 

@@ -34,7 +34,7 @@ class AbsentPartitionTest {
         rig.backends[0].holders = List.of(1);
 
         assertThat(acceptedOfTwoMore(even, 2)).isEqualTo(2);
-        assertThat(acceptedOfTwoMore(odd, 3)).isZero();
+        assertThat(acceptedOfTwoMore(odd, 3)).isOne();
     }
 
     @Test

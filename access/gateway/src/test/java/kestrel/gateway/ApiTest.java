@@ -246,20 +246,52 @@ class ApiTest {
     }
 
     @Test
-    void aKeyThatFundsHoldsIsNotReadUntilTheHoldLapsesAndOthersAre() {
+    void aKeyThatFundsHoldsIsNotReadBeyondOneOrderUntilTheHoldLapsesAndOthersAre() {
         Rig.User held = rig.connect(Rig.optionsFor(0));
         Rig.User other = rig.connect(new ClientOptions(List.of(Rig.ADDRESSES.getFirst()), "operator", "secret"));
         rig.backends[0].heldKey = FakeVenue.TRADER;
         rig.run(10);
-        held.send(buy(1, 1, 0));
-        other.send(buy(2, 1, 0));
-        rig.run(2000);
-        assertThat(rig.venue.accepted).hasSize(1);
+        for (long id = 1; id <= 2; id++) {
+            held.send(buy(1, id, 0));
+            other.send(buy(2, id, 0));
+            rig.run(1000);
+        }
+        assertThat(rig.venue.accepted).extracting(order -> order.account).containsExactlyInAnyOrder(1L, 2L, 2L);
 
         rig.backends[0].heldKey = null;
         rig.run(50);
-        assertThat(rig.venue.accepted).hasSize(2);
+        assertThat(rig.venue.accepted).hasSize(4);
         assertThat(held.client.reconnects()).isZero();
+    }
+
+    @Test
+    void aHeldKeyCanConnectAndCancelButNotFloodWithCancels() {
+        rig.backends[0].heldKey = FakeVenue.TRADER;
+        Rig.User user = rig.connect(Rig.optionsFor(0));
+
+        for (long id = 1; id <= 200; id++) {
+            user.send(new Request().cancel(1, id, 0, 1000 + id));
+            rig.run(1);
+        }
+
+        assertThat(rig.venue.accepted).hasSizeBetween(40, 100);
+    }
+
+    /** It cannot be told from one of 0.7.0, which resends after three seconds without a run of answers. */
+    @Test
+    void aClientThatWaitsBehindABacklogHearsRunsWithNoAnswers() {
+        Rig.User user = rig.connect(Rig.optionsFor(0));
+        rig.backends[0].heldKey = FakeVenue.OPERATOR;
+        rig.backends[0].queueNanos = 15_000_000_000L;
+        user.send(buy(1, 1, 0));
+        rig.run(10);
+        int forwarded = rig.backends[0].forwarded;
+
+        rig.run(14_000);
+
+        assertThat(rig.backends[0].forwarded).as("probes").isEqualTo(forwarded);
+        user.finish();
+        assertThat(user.story()).containsExactly("1 accepted", "1 resting");
     }
 
     @Test
@@ -272,6 +304,7 @@ class ApiTest {
         rig.run(1900);
         assertThat(rig.venue.unreadNotes).isZero();
 
+        user.send(buy(1, 1, 0));
         rig.run(1000);
         assertThat(rig.venue.unreadNotes).isGreaterThan(20);
         rig.backends[0].heldKey = null;

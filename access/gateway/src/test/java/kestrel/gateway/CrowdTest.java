@@ -15,6 +15,7 @@ import kestrel.client.Event;
 import kestrel.platform.Address;
 import kestrel.protocol.client.Accounts;
 import kestrel.protocol.client.ReportCursor;
+import kestrel.protocol.funds.KeyHold;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -256,6 +257,32 @@ class CrowdTest {
         rig.run(100);
         assertThat(crowd.rested.getFirst()).containsExactly(1L, 2L);
         assertThat(crowd.moves()).isZero();
+    }
+
+    @Test
+    void betweenTwoHoldsOnlySomeOfACrowdGoOnAndThoseHaveWaitedLongest() {
+        Crowd crowd = onFirstGateway();
+        rig.backends[0].heldKey = FakeVenue.TRADER;
+        rig.run(10);
+        for (long id = 1; id <= 2; id++) {
+            for (int account = 1; account <= SIZE; account++) {
+                crowd.buy(account, id);
+                rig.run(account % 100 == 0 ? 10 : 0);
+            }
+        }
+
+        rig.backends[0].heldKey = null;
+        rig.run(KeyHold.LASTS_NANOS / 1_000_000 + 5);
+        rig.backends[0].heldKey = FakeVenue.TRADER;
+        rig.run(1000);
+
+        assertThat(rig.venue.accepted)
+                .filteredOn(order -> order.clientOrderId == 2)
+                .isNotEmpty()
+                .allMatch(order -> order.account <= 200);
+        rig.backends[0].heldKey = null;
+        rig.run(200);
+        assertThat(rig.venue.accepted).hasSize(2 * SIZE);
     }
 
     @Test

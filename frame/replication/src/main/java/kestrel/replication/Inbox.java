@@ -22,7 +22,7 @@ final class Inbox {
     static final long KEY_SHARE_BYTES = 2 << 20;
 
     private static final long LEAST_SHARE_BYTES = 16 << 10;
-    /** The shares shrink as the queue approaches this. */
+    /** Holds keep the queue well below this, unless a crowd's first messages come together. */
     static final long MAX_BYTES = 32 << 20;
 
     /** Enough for a connection to attach, cancel and renew its timers, however much its key has waiting. */
@@ -44,6 +44,7 @@ final class Inbox {
 
     private final Envelope sender = new Envelope();
     private final MessageCosts costs = new MessageCosts();
+    private final QueueRoom room = new QueueRoom();
     private final long backlogBytes;
     private long lastSerial;
     private long takenUpTo;
@@ -161,16 +162,18 @@ final class Inbox {
      * repeated. Under a log quota a queue hardly moves, and a key that was held could not cancel, so its connections are held first.
      */
     long tend(long nowNanos, LongConsumer holdKey, LongConsumer holdConnection) {
-        longSinceNanos = bytes() > FLOOD_BYTES ? Math.min(longSinceNanos, nowNanos) : Long.MAX_VALUE;
+        room.observe(behind.bytes() > 0 && !isUnderQuota, nowNanos);
+        boolean isLong = bytes() > Math.min(FLOOD_BYTES, room.bytes() / 16);
+        longSinceNanos = isLong ? Math.min(longSinceNanos, nowNanos) : Long.MAX_VALUE;
         flooded = nowNanos - FLOOD_NANOS >= longSinceNanos;
-        if (behind.bytes() <= (isUnderQuota ? FLOOD_BYTES : KEY_SHARE_BYTES)) {
+        if (behind.bytes() <= (isUnderQuota ? FLOOD_BYTES : room.bytes() / 8)) {
             return Agent.IDLE;
         }
         if (nowNanos >= holdAtNanos) {
             holdAtNanos = nowNanos + KeyHold.REPEAT_NANOS;
             long share = isUnderQuota
                     ? MAX_BYTES * 3 / 4 - behind.bytes()
-                    : Math.min((MAX_BYTES / 2 - behind.bytes()) / 4, KEY_SHARE_BYTES);
+                    : Math.min((room.bytes() - behind.bytes()) / 4, KEY_SHARE_BYTES);
             behind.forEachKeyOver(Math.max(LEAST_SHARE_BYTES, share), holdKey);
             if (isUnderQuota) {
                 behind.forEachConnectionOver(LEAST_SHARE_BYTES, holdConnection);
@@ -243,6 +246,7 @@ final class Inbox {
         origin = next.origin;
         takenCost = next.cost;
         cost -= takenCost;
+        room.onTaken(next.weight);
         takenOutOfTurn.add(next.serial);
         while (takenOutOfTurn.remove(takenUpTo + 1)) {
             takenUpTo++;

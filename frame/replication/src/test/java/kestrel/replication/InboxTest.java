@@ -21,6 +21,8 @@ import kestrel.protocol.funds.KeyHold;
 import kestrel.protocol.funds.RequestRun;
 import kestrel.protocol.funds.SessionStoreCall;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class InboxTest {
     private static final int CALL = 1;
@@ -165,6 +167,29 @@ class InboxTest {
         shared.tend(2 * KeyHold.REPEAT_NANOS, held::add, _ -> {});
 
         assertThat(held).containsExactly(Envelope.keyTagOf(key("heavy")), Envelope.keyTagOf(key("heavy")));
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {5, 20, 60})
+    void aCrowdThatObeysItsHoldsWaitsAboutASecondHoweverFastTheLeaderIs(int takenAtOnce) {
+        Set<Long> held = new HashSet<>();
+        long takenPerSecond = takenAtOnce * 1_000_000_000L / KeyHold.REPEAT_NANOS;
+        long waiting = 0;
+        for (long nanos = 0; nanos < 40_000_000_000L; nanos += KeyHold.REPEAT_NANOS) {
+            for (int key = 0; key < 20; key++) {
+                for (int i = 0; i < 4 && !held.contains(Envelope.keyTagOf("key" + key)); i++, waiting++) {
+                    add("key" + key, key, 0);
+                }
+            }
+            for (int i = 0; i < takenAtOnce; i++, waiting--) {
+                shared.take();
+            }
+            held.clear();
+            shared.tend(nanos, held::add, _ -> {});
+        }
+
+        assertThat(waiting).isBetween(takenPerSecond / 2, takenPerSecond * 11 / 10);
+        assertThat(shared.isFlooded()).isTrue();
     }
 
     @Test

@@ -53,7 +53,6 @@ class LongBacklogTest extends FixScene {
 
         run(7000);
         ann.send(buy("LATE", 1, 1, 1));
-        run(4000);
         assertThat(crowd).filteredOn(member -> member.accepted.isEmpty()).isNotEmpty();
         awaitCrowd();
 

@@ -23,6 +23,9 @@ public final class RequestRun {
     /** The client has the answers to all numbers up to this one, so funds may forget them. */
     public long answeredUpTo;
 
+    /** Of the run that {@link #checkMessage} took last. */
+    public boolean onlyCancels;
+
     public final Request request = new Request();
 
     private final RequestCodec codec = RequestCodec.forSent();
@@ -92,8 +95,10 @@ public final class RequestRun {
         }
         readHeader(in);
         int requests = 0;
+        onlyCancels = true;
         while (next(in)) {
             requests++;
+            onlyCancels &= request.cancels();
         }
         return requests;
     }

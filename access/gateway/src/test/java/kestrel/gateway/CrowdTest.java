@@ -282,7 +282,7 @@ class CrowdTest {
                 .allMatch(order -> order.account <= 200);
         rig.backends[0].heldKey = null;
         rig.run(200);
-        assertThat(rig.venue.accepted).hasSize(2 * SIZE);
+        assertThat(crowd.answered).hasSize(2 * SIZE);
     }
 
     @Test

@@ -27,8 +27,11 @@ final class Forwarder implements Backend.Listener {
     static final long PAUSE_BYTES = 4 << 20;
     static final long LIMIT_BYTES = 64 << 20;
 
-    /** A hold pauses a connection at its first order, or at this much of anything else. So it can still attach and cancel. */
-    static final int SPARED_BYTES = 2048;
+    /** A hold pauses a connection only once that has sent so much during it. So a quiet one can still attach and cancel. */
+    private static final int SPARED_BYTES = 2048;
+
+    /** Orders count once more for each so many routes, or what a crowd is spared would be a backlog of its own. */
+    private static final int ROUTES_SPARED_ORDERS = 256;
 
     /** Two of these must be within the three seconds after which a client of 0.7.0 resends all that has no answer. */
     private static final long REASSURING_GAP_NANOS = 1_000_000_000;
@@ -60,7 +63,7 @@ final class Forwarder implements Backend.Listener {
 
         private boolean hasHeardAnswers;
         private long session;
-        private int sparedBytes;
+        private long sparedBytes;
         private long forwardedNanos = Long.MIN_VALUE;
         private byte[] envelope = {};
         private long envelopeVersion = -1;
@@ -114,7 +117,8 @@ final class Forwarder implements Backend.Listener {
             } else if (burdens && unsent > pauseBytes) {
                 pause(partition, PausedSenders.LINK);
             } else if (burdens) {
-                meetHolds(partition, requests > 0 && !check.onlyCancels ? SPARED_BYTES : bytes);
+                boolean hasOrders = requests > 0 && !check.onlyCancels;
+                meetHolds(partition, bytes * (hasOrders ? 1L + routes.size() / ROUTES_SPARED_ORDERS : 1));
             }
             forwardedNanos = turnNanos;
             tellNewLeaders();
@@ -129,7 +133,7 @@ final class Forwarder implements Backend.Listener {
             }
         }
 
-        private void meetHolds(int partition, int bytes) {
+        private void meetHolds(int partition, long bytes) {
             long tag = paused.isHeld(partition, id) ? id : keyTag;
             sparedBytes = paused.isHeld(partition, tag) ? Math.min(SPARED_BYTES, sparedBytes + bytes) : 0;
             if (sparedBytes == SPARED_BYTES) {

@@ -235,6 +235,11 @@ final class FairQueue {
         return message;
     }
 
+    /** The most that a key can have waiting, if no more than {@code bytes} in all are to be taken before the last of that. */
+    long shareOf(long bytes) {
+        return (long) LogQuota.fairShare(bytes, all.turns.stream().mapToDouble(key -> key.bytes));
+    }
+
     void forEachKeyOver(long bytes, LongConsumer keyTags) {
         all.turns.stream().filter(key -> key.bytes > bytes).forEach(key -> keyTags.accept(key.id));
     }

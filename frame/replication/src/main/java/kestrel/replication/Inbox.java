@@ -13,15 +13,14 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Gateways' messages that a leader has read and not yet decided. They go oldest first, until there is a backlog. Those that come
- * behind one go through a {@link FairQueue}, and the gateways stop reading a key that has its share of that. So overload makes
- * the heavy sender wait, and refuses nobody.
+ * behind one go through a {@link FairQueue}, and the gateways stop reading a key whose wait there is over {@link QueueRoom}'s
+ * limit. So overload makes the heavy sender wait, and refuses nobody.
  */
 final class Inbox {
     private static final int PAGE_BYTES = 64 * 1024;
-    /** More than a client's default window holds. */
-    static final long KEY_SHARE_BYTES = 2 << 20;
+    /** Under a log quota, the queue hardly moves, and its shares are of bytes and not of time. */
+    private static final long QUOTA_SHARE_BYTES = 16 << 10;
 
-    private static final long LEAST_SHARE_BYTES = 16 << 10;
     /** Holds keep the queue well below this, unless a crowd's first messages come together. */
     static final long MAX_BYTES = 32 << 20;
 
@@ -163,20 +162,20 @@ final class Inbox {
      */
     long tend(long nowNanos, LongConsumer holdKey, LongConsumer holdConnection) {
         room.observe(behind.bytes() > 0 && !isUnderQuota, nowNanos);
-        boolean isLong = bytes() > Math.min(FLOOD_BYTES, room.bytes() / 16);
+        boolean isLong = bytes() > Math.min(FLOOD_BYTES, room.bytes() / 2);
         longSinceNanos = isLong ? Math.min(longSinceNanos, nowNanos) : Long.MAX_VALUE;
         flooded = nowNanos - FLOOD_NANOS >= longSinceNanos;
-        if (behind.bytes() <= (isUnderQuota ? FLOOD_BYTES : room.bytes() / 8)) {
+        if (behind.bytes() <= (isUnderQuota ? FLOOD_BYTES : room.bytes())) {
             return Agent.IDLE;
         }
         if (nowNanos >= holdAtNanos) {
             holdAtNanos = nowNanos + KeyHold.REPEAT_NANOS;
             long share = isUnderQuota
-                    ? MAX_BYTES * 3 / 4 - behind.bytes()
-                    : Math.min((room.bytes() - behind.bytes()) / 4, KEY_SHARE_BYTES);
-            behind.forEachKeyOver(Math.max(LEAST_SHARE_BYTES, share), holdKey);
+                    ? Math.max(QUOTA_SHARE_BYTES, MAX_BYTES * 3 / 4 - behind.bytes())
+                    : behind.shareOf(room.bytes());
+            behind.forEachKeyOver(share, holdKey);
             if (isUnderQuota) {
-                behind.forEachConnectionOver(LEAST_SHARE_BYTES, holdConnection);
+                behind.forEachConnectionOver(QUOTA_SHARE_BYTES, holdConnection);
             }
         }
         return holdAtNanos;

@@ -108,9 +108,9 @@ final class LogQuota {
         return dueAtNanos;
     }
 
-    /** The most that any one debt gets of the bytes, if what the small ones leave goes to the others. */
-    private static double fairShare(double bytes, DoubleStream debts) {
-        double[] rising = debts.sorted().toArray();
+    /** The most that any one of the claims gets of the bytes, if what the small ones leave goes to the others. */
+    static double fairShare(double bytes, DoubleStream claims) {
+        double[] rising = claims.sorted().toArray();
         double left = bytes;
         for (int i = 0; i < rising.length; i++) {
             if (rising[i] * (rising.length - i) > left) {

@@ -1,17 +1,17 @@
 package kestrel.replication;
 
 /**
- * How many bytes a leader lets wait: as many as it has lately decided in a second. A fixed number would be a second's work for a fast
- * leader, and a minute's for a slow one.
+ * How many bytes a leader lets wait: as many as it has lately decided in half a second. A fixed number would be that much
+ * work for a fast leader, and a minute's for a slow one.
  */
 final class QueueRoom {
-    static final long MOST_BYTES = 16 << 20;
+    private static final long MOST_BYTES = 16 << 20;
 
     /** A leader that has stalled must have something to go on with. */
-    static final long LEAST_BYTES = 512 << 10;
+    private static final long LEAST_BYTES = 256 << 10;
 
-    static final long PERIOD_NANOS = 250_000_000;
-    private static final long LONGEST_WAIT_NANOS = 1_000_000_000;
+    private static final long PERIOD_NANOS = 250_000_000;
+    private static final long LONGEST_WAIT_NANOS = 500_000_000;
 
     private long bytes = MOST_BYTES;
     private long sinceNanos;

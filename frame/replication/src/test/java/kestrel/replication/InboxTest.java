@@ -152,16 +152,17 @@ class InboxTest {
     @Test
     void onlyAKeyWithItsShareOfTheQueueIsHeldAndOnlyWhileItHasThat() {
         List<Long> held = new ArrayList<>();
-        add("light", 1, 0);
-        while (shared.bytes() < 2 * Inbox.KEY_SHARE_BYTES) {
+        while (shared.bytes() < Inbox.MAX_BYTES / 8) {
+            add("light", 1, 0);
+        }
+        while (shared.bytes() < Inbox.MAX_BYTES) {
             add("heavy", 2, 0);
         }
-        add("light", 1, 1);
 
         shared.tend(0, held::add, _ -> {});
         shared.tend(1, held::add, _ -> {});
         shared.tend(KeyHold.REPEAT_NANOS, held::add, _ -> {});
-        while (shared.bytes() > Inbox.KEY_SHARE_BYTES) {
+        while (shared.bytes() > Inbox.MAX_BYTES / 2) {
             shared.take();
         }
         shared.tend(2 * KeyHold.REPEAT_NANOS, held::add, _ -> {});
@@ -171,7 +172,7 @@ class InboxTest {
 
     @ParameterizedTest
     @ValueSource(ints = {5, 20, 60})
-    void aCrowdThatObeysItsHoldsWaitsAboutASecondHoweverFastTheLeaderIs(int takenAtOnce) {
+    void aCrowdThatObeysItsHoldsWaitsHalfASecondHoweverFastTheLeaderIs(int takenAtOnce) {
         Set<Long> held = new HashSet<>();
         long takenPerSecond = takenAtOnce * 1_000_000_000L / KeyHold.REPEAT_NANOS;
         long waiting = 0;
@@ -188,7 +189,7 @@ class InboxTest {
             shared.tend(nanos, held::add, _ -> {});
         }
 
-        assertThat(waiting).isBetween(takenPerSecond / 2, takenPerSecond * 11 / 10);
+        assertThat(waiting).isBetween(takenPerSecond * 4 / 10, takenPerSecond * 6 / 10);
         assertThat(shared.isFlooded()).isTrue();
     }
 
@@ -198,7 +199,7 @@ class InboxTest {
         List<Long> connections = new ArrayList<>();
         shared.setUnderQuota(true);
         add("firm", 1, 0);
-        while (shared.bytes() < 2 * Inbox.KEY_SHARE_BYTES) {
+        while (shared.bytes() < 8 * Inbox.FLOOD_BYTES) {
             add("firm", 2, 0);
         }
 
@@ -249,7 +250,7 @@ class InboxTest {
 
     @Test
     void onlyALongQueueThatStaysIsAFlood() {
-        while (shared.bytes() < Inbox.KEY_SHARE_BYTES) {
+        while (shared.bytes() < 4 * Inbox.FLOOD_BYTES) {
             add("heavy", 1, 0);
         }
         shared.tend(0, _ -> {}, _ -> {});

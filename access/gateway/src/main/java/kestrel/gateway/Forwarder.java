@@ -18,6 +18,7 @@ import kestrel.protocol.funds.KeyHold;
 import kestrel.protocol.funds.Reply;
 import kestrel.protocol.funds.RequestRun;
 import org.agrona.collections.Long2ObjectHashMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Carries callers' messages to funds and the replies back, for every API. It checks their form; funds checks their
@@ -27,8 +28,11 @@ final class Forwarder implements Backend.Listener {
     static final long PAUSE_BYTES = 4 << 20;
     static final long LIMIT_BYTES = 64 << 20;
 
-    /** A hold pauses a connection only once that has sent so much during it. So a quiet one can still attach and cancel. */
+    /** A connection may send so much beyond what its hold allows. So a quiet one can still attach and cancel. */
     private static final int SPARED_BYTES = 2048;
+
+    /** Paused callers' messages may fill this part of the links' memory. Beyond that they are sent in spite of their holds. */
+    private static final int KEPT_PART = 4;
 
     /** Orders count once more for each so many routes, or what a crowd is spared would be a backlog of its own. */
     private static final int ROUTES_SPARED_ORDERS = 256;
@@ -45,7 +49,7 @@ final class Forwarder implements Backend.Listener {
     private static final long TELLING_GAP_NANOS = 2_000_000;
 
     /** One caller's way to funds. */
-    final class Route {
+    final class Route implements PausedSenders.Sender {
         private final long id = ++lastId;
         private final Caller caller;
         private final Key key;
@@ -68,6 +72,7 @@ final class Forwarder implements Backend.Listener {
         private byte[] envelope = {};
         private long envelopeVersion = -1;
         private boolean isPaused;
+        private @Nullable KeptMessages kept;
         private boolean hasTimers;
 
         private Route(Key key, Caller caller) {
@@ -95,7 +100,6 @@ final class Forwarder implements Backend.Listener {
             }
             // Every client attaches to every partition, and must not wait for one that it has no other use for.
             boolean burdens = partitions == 1 || !Call.Attach.isNext(message);
-            int bytes = message.remaining();
             if (requests == 0) {
                 called |= 1L << partition;
                 hasTimers |= AccountCall.Timer.isNext(message);
@@ -103,22 +107,26 @@ final class Forwarder implements Backend.Listener {
                 awaited |= 1L << partition;
                 session = check.session;
             }
-            Venue venue = backend.venue();
-            long version = venue == null ? 0 : venue.version();
-            if (version != envelopeVersion) {
-                envelopeVersion = version;
-                envelope = Envelope.write(id, key, version, out.clear()).toArray();
+            int weight = KeyHold.weight(message.remaining(), requests);
+            PausedSenders.Line line = lineOf(partition);
+            if (line == null || line.isOpen()) {
+                sparedBytes = 0;
+            } else if (burdens && !isSpared(weight, requests > 0 && !check.onlyCancels)) {
+                pause(partition, line);
             }
-            backend.send(
-                    partition, out.clear().raw(envelope, 0, envelope.length).raw(message));
+            if (isPaused) {
+                keep(partition, weight, message);
+            } else {
+                send(partition, weight, message);
+            }
             if (unsent > pauseBytes && partitions > 1 && !backend.reachesFunds(partition)) {
                 // A pause would last until the link timed out, and stop the caller's other accounts too.
                 backend.hangUpOnLeader(partition);
-            } else if (burdens && unsent > pauseBytes) {
-                pause(partition, PausedSenders.LINK);
-            } else if (burdens) {
-                boolean hasOrders = requests > 0 && !check.onlyCancels;
-                meetHolds(partition, bytes * (hasOrders ? 1L + routes.size() / ROUTES_SPARED_ORDERS : 1));
+            } else if (unsent > pauseBytes && burdens) {
+                pause(partition, paused.open(partition, PausedSenders.LINK));
+            }
+            if (isPaused && hasTimers) {
+                unread.add(this);
             }
             forwardedNanos = turnNanos;
             tellNewLeaders();
@@ -133,31 +141,67 @@ final class Forwarder implements Backend.Listener {
             }
         }
 
-        private void meetHolds(int partition, long bytes) {
-            long tag = paused.isHeld(partition, id) ? id : keyTag;
-            sparedBytes = paused.isHeld(partition, tag) ? Math.min(SPARED_BYTES, sparedBytes + bytes) : 0;
-            if (sparedBytes == SPARED_BYTES) {
-                pause(partition, tag);
+        private void send(int partition, int weight, Decoder message) {
+            Venue venue = backend.venue();
+            long version = venue == null ? 0 : venue.version();
+            if (version != envelopeVersion) {
+                envelopeVersion = version;
+                envelope = Envelope.write(id, key, version, out.clear()).toArray();
+            }
+            backend.send(
+                    partition, out.clear().raw(envelope, 0, envelope.length).raw(message));
+            PausedSenders.Line line = lineOf(partition);
+            if (line != null) {
+                line.charge(weight);
             }
         }
 
-        private void pause(int partition, long tag) {
+        private PausedSenders.@Nullable Line lineOf(int partition) {
+            PausedSenders.Line own = paused.find(partition, id);
+            return own == null ? paused.find(partition, keyTag) : own;
+        }
+
+        private boolean isSpared(int weight, boolean hasOrders) {
+            sparedBytes += weight * (hasOrders ? 1L + routes.size() / ROUTES_SPARED_ORDERS : 1);
+            return sparedBytes <= SPARED_BYTES;
+        }
+
+        private void pause(int partition, PausedSenders.Line line) {
             awaited |= 1L << partition;
             if (!isPaused) {
                 isPaused = true;
-                paused.add(this, partition, tag);
+                paused.add(this, line);
                 caller.onBackPressure(true);
-            }
-            if (hasTimers) {
-                unread.add(this);
             }
         }
 
-        private void resume() {
-            isPaused = false;
-            sparedBytes = 0;
-            unread.remove(this);
-            caller.onBackPressure(false);
+        private void keep(int partition, int weight, Decoder message) {
+            kept = kept == null ? new KeptMessages() : kept;
+            keptBytes -= kept.size();
+            kept.add(partition, weight, message);
+            keptBytes += kept.size();
+            if (keptBytes > linksBytes / KEPT_PART) {
+                sendKept(Long.MAX_VALUE);
+            }
+        }
+
+        private void sendKept(long weight) {
+            if (kept != null && !kept.take(weight, this::send)) {
+                keptBytes -= kept.size();
+                kept = null;
+            }
+        }
+
+        @Override
+        public boolean takeTurn(long bytes) {
+            sendKept(bytes);
+            if (kept == null) {
+                isPaused = false;
+                sparedBytes = 0;
+                unread.remove(this);
+                caller.onBackPressure(false);
+            }
+            return isPaused;
         }
 
         /** A run with no answers, which keeps a client of 0.7.0 from resending. Its copies would lengthen the queue that it waits for. */
@@ -186,6 +230,8 @@ final class Forwarder implements Backend.Listener {
 
         void close() {
             routes.remove(id);
+            // A client may hang up right behind its cancels.
+            sendKept(Long.MAX_VALUE);
             tellCalled(new Call.Hangup());
             called = 0;
             untoldLeaders = 0;
@@ -206,7 +252,7 @@ final class Forwarder implements Backend.Listener {
 
     private final Stopwatch stopwatch;
     private final Long2ObjectHashMap<Route> routes = new Long2ObjectHashMap<>();
-    private final PausedSenders<Route> paused = new PausedSenders<>(this::hasRoomOnLink, Route::resume);
+    private final PausedSenders paused = new PausedSenders(this::hasRoomOnLink);
     /** Those with timers that are paused. */
     private final Set<Route> unread = new LinkedHashSet<>();
 
@@ -226,6 +272,7 @@ final class Forwarder implements Backend.Listener {
     private final RequestRun check = new RequestRun();
     private final Decoder view = new Decoder();
     private final Encoder out = new Encoder();
+    private long keptBytes;
     private long lastId;
     private long turnNanos;
     private long tellLeadersNanos = Long.MIN_VALUE;
@@ -261,7 +308,7 @@ final class Forwarder implements Backend.Listener {
     }
 
     /**
-     * Lets callers go on once their holds have run out and the links have drained, and tells some of new leaders. Returns whether any
+     * Lets callers go on as their holds and the links allow, and tells some of new leaders. Returns whether any
      * must still wait.
      */
     boolean resumeCallers(long nowNanos) {
@@ -308,8 +355,9 @@ final class Forwarder implements Backend.Listener {
         Route route = routes.get(connection);
         if (connection == KeyHold.NO_CONNECTION) {
             long tag = KeyHold.readKeyTag(message);
-            if (!KeyHold.readIsClosing(message)) {
-                paused.onHold(partition, tag);
+            long bytes = KeyHold.readBytes(message);
+            if (bytes != KeyHold.CLOSING) {
+                paused.onHold(partition, tag, bytes);
                 backlogged |= 1L << partition;
             } else if (routes.containsKey(tag)) {
                 routes.get(tag).caller.onCutOff();

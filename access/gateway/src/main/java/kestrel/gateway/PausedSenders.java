@@ -5,127 +5,137 @@ import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.SequencedSet;
-import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import kestrel.protocol.funds.KeyHold;
-import org.agrona.collections.Long2LongHashMap;
-import org.agrona.collections.LongHashSet;
+import org.agrona.collections.Long2ObjectHashMap;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The senders that a gateway does not read, each in a line at what it ran into: a leader's {@link KeyHold}, or a full link to a
- * leader. Their backlog waits in their sockets.
- *
- * <p>A sender that is read again brings all that it has waiting, and cannot be stopped halfway. So a line goes on a few at a time, and the
- * next hold finds the rest still paused. A crowd that went on at once would move its whole backlog into the leader's queue.
+ * The senders that a gateway does not read, each in a {@link Line} at what it ran into: a leader's {@link KeyHold}, or a full link to a
+ * leader. They take turns, for as long as the link has room and the hold allows more. Their backlog waits in their sockets.
  */
-final class PausedSenders<S> {
+final class PausedSenders {
     /** In place of a hold's tag, for a line that waits only for its link. */
     static final long LINK = KeyHold.NO_CONNECTION;
 
-    static final int RESUMED_AT_ONCE = 16;
-    static final long RESUMING_GAP_NANOS = 1_000_000;
+    private static final int TURN_BYTES = 32 << 10;
 
-    private final class Line {
-        final int partition;
-        final long hold;
-        final SequencedSet<S> senders = new LinkedHashSet<>();
+    /** A sender that is read again may bring much, which shows only later. So a crowd does not go on at once. */
+    private static final int TURNS_AT_ONCE = 32;
 
-        Line(int partition, long hold) {
+    private static final long TURNS_GAP_NANOS = 1_000_000;
+
+    interface Sender {
+        /** Sends at least one message, or about so many bytes. Returns false if it has none left, and is read again. */
+        boolean takeTurn(long bytes);
+    }
+
+    /** It lasts for as long as its hold does, or anybody waits in it. */
+    static final class Line {
+        private final int partition;
+        private final long id;
+        private final SequencedSet<Sender> senders = new LinkedHashSet<>();
+        private long creditBytes = Long.MAX_VALUE;
+        /** Whether a hold has come in this turn, whose time is not known yet. */
+        private boolean isRenewed;
+
+        private long heldUntilNanos = Long.MIN_VALUE;
+
+        private Line(int partition, long id) {
             this.partition = partition;
-            this.hold = hold;
+            this.id = id;
+        }
+
+        /** Whether a sender that is not in it may send. */
+        boolean isOpen() {
+            return creditBytes > 0 && senders.isEmpty();
+        }
+
+        void charge(int bytes) {
+            creditBytes -= bytes;
         }
     }
 
     private final IntPredicate hasRoomOnLink;
-    private final Consumer<S> resume;
-    /** When each hold ends, by {@link #holdOf}. */
-    private final Long2LongHashMap holds = new Long2LongHashMap(Long.MIN_VALUE);
-    /** Those that have come in this turn, whose time is not known yet. */
-    private final LongHashSet newHolds = new LongHashSet();
-
-    private final Map<Long, Line> lines = new HashMap<>();
+    private final Long2ObjectHashMap<Line> lines = new Long2ObjectHashMap<>();
     private final ArrayDeque<Line> turns = new ArrayDeque<>();
-    private final Map<S, Line> places = new HashMap<>();
-    private long resumeNanos = Long.MIN_VALUE;
+    private final Map<Sender, Line> places = new HashMap<>();
+    private long turnsNanos = Long.MIN_VALUE;
 
-    PausedSenders(IntPredicate hasRoomOnLink, Consumer<S> resume) {
+    PausedSenders(IntPredicate hasRoomOnLink) {
         this.hasRoomOnLink = hasRoomOnLink;
-        this.resume = resume;
     }
 
-    void onHold(int partition, long keyTagOrConnection) {
-        newHolds.add(holdOf(partition, keyTagOrConnection));
+    void onHold(int partition, long keyTagOrConnection, long bytes) {
+        Line line = open(partition, keyTagOrConnection);
+        line.creditBytes = bytes;
+        line.isRenewed = true;
     }
 
-    boolean isHeld(int partition, long keyTagOrConnection) {
-        return !holds.isEmpty() && holds.containsKey(holdOf(partition, keyTagOrConnection));
+    @Nullable
+    Line find(int partition, long tag) {
+        return lines.isEmpty() ? null : lines.get(idOf(partition, tag));
+    }
+
+    Line open(int partition, long tag) {
+        return lines.computeIfAbsent(idOf(partition, tag), (long id) -> {
+            turns.add(new Line(partition, id));
+            return turns.getLast();
+        });
     }
 
     /** For a sender that is in no line. */
-    void add(S sender, int partition, long tag) {
-        Line line = lines.computeIfAbsent(holdOf(partition, tag), hold -> {
-            turns.add(new Line(partition, hold));
-            return turns.getLast();
-        });
+    void add(Sender sender, Line line) {
         line.senders.add(sender);
         places.put(sender, line);
     }
 
-    void remove(S sender) {
+    void remove(Sender sender) {
         Line line = places.remove(sender);
         if (line != null) {
             line.senders.remove(sender);
         }
     }
 
-    /** Call it every turn. Returns whether it needs turns, at least every {@link #RESUMING_GAP_NANOS}. */
+    /** Call it every turn. Returns whether it needs a turn every millisecond. */
     boolean step(long nowNanos) {
-        if (!newHolds.isEmpty()) {
-            newHolds.forEachLong(hold -> holds.put(hold, nowNanos + KeyHold.LASTS_NANOS));
-            newHolds.clear();
+        if (!turns.isEmpty() && nowNanos >= turnsNanos) {
+            turnsNanos = nowNanos + TURNS_GAP_NANOS;
+            turns.removeIf(line -> hasEnded(line, nowNanos));
+            giveTurns();
         }
-        if (holds.isEmpty() && turns.isEmpty()) {
-            return false;
-        }
-        if (nowNanos >= resumeNanos) {
-            resumeNanos = nowNanos + RESUMING_GAP_NANOS;
-            endHolds(nowNanos);
-            resumeSome();
-        }
-        return true;
+        return !turns.isEmpty();
     }
 
-    private void endHolds(long nowNanos) {
-        for (var each = holds.entrySet().iterator(); each.hasNext(); ) {
-            if (each.next().getValue() <= nowNanos) {
-                each.remove();
-            }
+    private boolean hasEnded(Line line, long nowNanos) {
+        if (line.isRenewed) {
+            line.isRenewed = false;
+            line.heldUntilNanos = nowNanos + KeyHold.LASTS_NANOS;
+        } else if (nowNanos >= line.heldUntilNanos) {
+            line.creditBytes = Long.MAX_VALUE;
+            return line.senders.isEmpty() && lines.remove(line.id) != null;
         }
+        return false;
     }
 
-    private void resumeSome() {
-        int blocked = 0;
-        for (int left = RESUMED_AT_ONCE; left > 0 && blocked < turns.size(); ) {
+    private void giveTurns() {
+        for (int left = TURNS_AT_ONCE, passed = 0; left > 0 && passed < turns.size(); passed++) {
             Line line = turns.remove();
-            if (line.senders.isEmpty()) {
-                lines.remove(line.hold);
-                continue;
-            }
             turns.add(line);
-            if (holds.containsKey(line.hold) || !hasRoomOnLink.test(line.partition)) {
-                blocked++;
-            } else {
-                blocked = 0;
+            if (!line.senders.isEmpty() && line.creditBytes > 0 && hasRoomOnLink.test(line.partition)) {
                 left--;
-                S sender = line.senders.removeFirst();
-                places.remove(sender);
-                resume.accept(sender);
+                passed = -1;
+                Sender sender = line.senders.getFirst();
+                remove(sender);
+                if (sender.takeTurn(Math.min(TURN_BYTES, line.creditBytes))) {
+                    add(sender, line);
+                }
             }
         }
     }
 
     /** A key's tag is a hash and a connection's number is small, so the top byte is free to tell the partitions apart. */
-    private static long holdOf(int partition, long keyTagOrConnection) {
+    private static long idOf(int partition, long keyTagOrConnection) {
         return keyTagOrConnection ^ ((long) partition << 56);
     }
 }

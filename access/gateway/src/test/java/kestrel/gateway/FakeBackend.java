@@ -62,6 +62,9 @@ final class FakeBackend implements Backend {
     @Nullable
     Key heldKey;
 
+    /** What the next hold allows. */
+    long grantedBytes;
+
     List<Integer> holders = List.of(0, 1);
 
     int partitionsWithLeaders = FakeVenue.PARTITIONS;
@@ -82,7 +85,7 @@ final class FakeBackend implements Backend {
 
     void cutOff(long connection) {
         Encoder closing = new Encoder();
-        KeyHold.writeClosing(connection, closing);
+        KeyHold.write(connection, KeyHold.CLOSING, closing);
         Objects.requireNonNull(listener).onReply(0, new Decoder().wrap(closing));
     }
 
@@ -202,7 +205,8 @@ final class FakeBackend implements Backend {
         }
         if (listener != null && heldKey != null) {
             Encoder hold = new Encoder();
-            KeyHold.write(Envelope.keyTagOf(heldKey), hold);
+            KeyHold.write(Envelope.keyTagOf(heldKey), grantedBytes, hold);
+            grantedBytes = 0;
             for (int partition : holders) {
                 listener.onReply(partition, new Decoder().wrap(hold));
             }

@@ -7,6 +7,7 @@ import java.util.stream.Stream;
 import kestrel.protocol.Decoder;
 import kestrel.protocol.funds.Call;
 import kestrel.protocol.funds.Envelope;
+import kestrel.protocol.funds.KeyHold;
 import kestrel.protocol.funds.RequestRun;
 import kestrel.protocol.funds.SessionStoreCall;
 import org.agrona.BitUtil;
@@ -19,8 +20,6 @@ import org.agrona.collections.Long2ObjectHashMap;
 final class FairQueue {
     private static final int CREDIT_BYTES = 4096;
     private static final int CONNECTION_BITS = 40;
-    /** A request that is like the one before it takes a few bytes, and costs as much as any other. */
-    private static final int LEAST_REQUEST_BYTES = 20;
 
     /** A FIX session's block with a few reports is shorter. */
     private static final int LARGE_CALL_BYTES = 1024;
@@ -153,7 +152,7 @@ final class FairQueue {
             boolean large = message.remaining() > LARGE_CALL_BYTES || SessionStoreCall.Open.isNext(message);
             copy.claim = large ? LogQuota.Claim.LARGE : LogQuota.Claim.ORDINARY;
         }
-        copy.weight = Math.max(copy.length, requests * LEAST_REQUEST_BYTES);
+        copy.weight = KeyHold.weight(copy.length, requests);
     }
 
     /** The message is valid until the next {@link #add}. */
@@ -235,9 +234,9 @@ final class FairQueue {
         return message;
     }
 
-    /** The most that a key can have waiting, if no more than {@code bytes} in all are to be taken before the last of that. */
-    long shareOf(long bytes) {
-        return (long) LogQuota.fairShare(bytes, all.turns.stream().mapToDouble(key -> key.bytes));
+    long bytesOf(long keyTag) {
+        Line key = all.parts.get(keyTag);
+        return key == null ? 0 : key.bytes;
     }
 
     void forEachKeyOver(long bytes, LongConsumer keyTags) {

@@ -13,8 +13,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Gateways' messages that a leader has read and not yet decided. They go oldest first, until there is a backlog. Those that come
- * behind one go through a {@link FairQueue}, and the gateways stop reading a key whose wait there is over {@link QueueRoom}'s
- * limit. So overload makes the heavy sender wait, and refuses nobody.
+ * behind one go through a {@link FairQueue}, and the gateways hold each key to its part of that ({@link KeyShares}).
+ * So overload makes the heavy sender wait, and refuses nobody.
  */
 final class Inbox {
     private static final int PAGE_BYTES = 64 * 1024;
@@ -43,7 +43,7 @@ final class Inbox {
 
     private final Envelope sender = new Envelope();
     private final MessageCosts costs = new MessageCosts();
-    private final QueueRoom room = new QueueRoom();
+    private final KeyShares shares = new KeyShares(behind);
     private final long backlogBytes;
     private long lastSerial;
     private long takenUpTo;
@@ -160,22 +160,22 @@ final class Inbox {
      * Call it every turn, and by the time that it returns. It names whom the gateways must hold, as often as that has to be
      * repeated. Under a log quota a queue hardly moves, and a key that was held could not cancel, so its connections are held first.
      */
-    long tend(long nowNanos, LongConsumer holdKey, LongConsumer holdConnection) {
-        room.observe(behind.bytes() > 0 && !isUnderQuota, nowNanos);
-        boolean isLong = bytes() > Math.min(FLOOD_BYTES, room.bytes() / 2);
+    long tend(long nowNanos, KeyShares.Grants holdKey, LongConsumer holdConnection) {
+        shares.measure(nowNanos);
+        boolean isLong = bytes() > Math.min(FLOOD_BYTES, shares.roomBytes() / 2);
         longSinceNanos = isLong ? Math.min(longSinceNanos, nowNanos) : Long.MAX_VALUE;
         flooded = nowNanos - FLOOD_NANOS >= longSinceNanos;
-        if (behind.bytes() <= (isUnderQuota ? FLOOD_BYTES : room.bytes())) {
+        if (isUnderQuota ? behind.bytes() <= FLOOD_BYTES : !shares.isRationing()) {
             return Agent.IDLE;
         }
         if (nowNanos >= holdAtNanos) {
             holdAtNanos = nowNanos + KeyHold.REPEAT_NANOS;
-            long share = isUnderQuota
-                    ? Math.max(QUOTA_SHARE_BYTES, MAX_BYTES * 3 / 4 - behind.bytes())
-                    : behind.shareOf(room.bytes());
-            behind.forEachKeyOver(share, holdKey);
             if (isUnderQuota) {
+                long share = Math.max(QUOTA_SHARE_BYTES, MAX_BYTES * 3 / 4 - behind.bytes());
+                behind.forEachKeyOver(share, key -> holdKey.grant(key, 0));
                 behind.forEachConnectionOver(QUOTA_SHARE_BYTES, holdConnection);
+            } else {
+                shares.ration(nowNanos, holdKey);
             }
         }
         return holdAtNanos;
@@ -245,7 +245,7 @@ final class Inbox {
         origin = next.origin;
         takenCost = next.cost;
         cost -= takenCost;
-        room.onTaken(next.weight);
+        shares.onTaken(next.weight);
         takenOutOfTurn.add(next.serial);
         while (takenOutOfTurn.remove(takenUpTo + 1)) {
             takenUpTo++;

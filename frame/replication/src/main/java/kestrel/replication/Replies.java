@@ -3,13 +3,14 @@ package kestrel.replication;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;
-import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import kestrel.pipeline.mesh.Link;
 import kestrel.pipeline.mesh.MessageType;
 import kestrel.protocol.Decoder;
 import kestrel.protocol.Encoder;
+import kestrel.protocol.Rulebook;
 import kestrel.protocol.funds.KeyHold;
 import org.jspecify.annotations.Nullable;
 
@@ -35,7 +36,7 @@ final class Replies {
         long batchEnd;
     }
 
-    private final Map<Link, Integer> origins = new HashMap<>();
+    private final Map<Link, Integer> origins = new LinkedHashMap<>();
     private final List<@Nullable Link> links = new ArrayList<>();
     private final ArrayDeque<Held> sealed = new ArrayDeque<>();
     private final ArrayDeque<Held> unused = new ArrayDeque<>();
@@ -79,27 +80,27 @@ final class Replies {
     }
 
     /** Needs no commit, as it says nothing of any request. */
-    void holdKey(long keyTag) {
-        links.forEach(link -> sendHold(link, keyTag));
+    void holdKey(long keyTag, long bytes) {
+        for (Link link : origins.keySet()) {
+            if (bytes == 0 || link.peerKnows(Rulebook.V0_8)) {
+                sendHold(link, keyTag, bytes);
+            }
+        }
     }
 
     /** One that {@link FairQueue#idOf} names. */
     void holdConnection(long id) {
-        sendHold(links.get(FairQueue.originOf(id)), FairQueue.connectionOf(id));
+        sendHold(links.get(FairQueue.originOf(id)), FairQueue.connectionOf(id), 0);
     }
 
     /** Has its gateway close one that {@link FairQueue#idOf} names. */
     void closeConnection(long id) {
-        Link link = links.get(FairQueue.originOf(id));
-        if (link != null) {
-            KeyHold.writeClosing(FairQueue.connectionOf(id), link.begin(MessageType.CLIENT_TRAFFIC));
-            link.send();
-        }
+        sendHold(links.get(FairQueue.originOf(id)), FairQueue.connectionOf(id), KeyHold.CLOSING);
     }
 
-    private static void sendHold(@Nullable Link link, long tag) {
+    private static void sendHold(@Nullable Link link, long tag, long bytes) {
         if (link != null) {
-            KeyHold.write(tag, link.begin(MessageType.CLIENT_TRAFFIC));
+            KeyHold.write(tag, bytes, link.begin(MessageType.CLIENT_TRAFFIC));
             link.send();
         }
     }

@@ -56,7 +56,7 @@ final class Sequencer implements LogAuthor, QuotaScheduler.Rounds {
     private final VenueClock clock;
     private final Replies replies = new Replies();
     private final Inbox inbox;
-    private final LongConsumer holdKey = replies::holdKey;
+    private final KeyShares.Grants holdKey = replies::holdKey;
     private final LongConsumer holdConnection = replies::holdConnection;
     private final Encoder entry = new Encoder(4096);
     private final Decoder payload = new Decoder();
@@ -241,6 +241,10 @@ final class Sequencer implements LogAuthor, QuotaScheduler.Rounds {
     long work(long nowNanos) {
         quotas.observe(nowNanos);
         long holdsDue = inbox.tend(nowNanos, holdKey, holdConnection);
+        return Math.min(holdsDue, decide(nowNanos));
+    }
+
+    private long decide(long nowNanos) {
         long end = log.log.end();
         seals.observe(group.host.platform().polls(), nowNanos);
         finishRounds();
@@ -261,7 +265,7 @@ final class Sequencer implements LogAuthor, QuotaScheduler.Rounds {
             return running.isEmpty() ? sealAt() : Agent.IDLE;
         }
         long requestsDue = quotas.isOn()
-                ? Math.min(holdsDue, quotas.dueAtNanos())
+                ? quotas.dueAtNanos()
                 : inbox.isEmpty() ? Agent.IDLE : Math.max(nowNanos, order.requestsDueAtNanos());
         long due = Math.min(requestsDue, Math.min(running.isEmpty() ? workAt : Agent.IDLE, sealAt()));
         return Math.max(due, nextRoundAt());

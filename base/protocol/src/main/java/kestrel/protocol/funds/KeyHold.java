@@ -4,9 +4,11 @@ import kestrel.protocol.Decoder;
 import kestrel.protocol.Encoder;
 
 /**
- * From a leader to a gateway, in place of a reply: a key has its share of the queue, so read nothing more from it for now.
+ * From a leader to a gateway, in place of a reply: a key has its share of the queue, so send no more than so many bytes of it for now.
  * In place of the key's tag it may have the number of one of the gateway's connections.
- * The leader repeats this for as long as it is so, so a new leader or link has no hold to undo.
+ * The leader repeats this for as long as it is so, and a new leader or link has no hold to undo.
+ *
+ * <p>A gateway of 0.7.0 reads only the tag, and then sends nothing.
  */
 public final class KeyHold {
     /** As the connection that the reply is for. */
@@ -14,28 +16,33 @@ public final class KeyHold {
 
     public static final long REPEAT_NANOS = 5_000_000;
 
-    /** Longer than an overloaded leader's turns, and shorter than what a key that is held has waiting will take. */
+    /** Longer than an overloaded leader's turns. */
     public static final long LASTS_NANOS = 100_000_000;
+
+    /** In place of the bytes, for a connection whose messages the leader has dropped, and drops from now on. */
+    public static final long CLOSING = -1;
+
+    /** A request that is like the one before it takes a few bytes, and costs as much as any other. */
+    private static final int LEAST_REQUEST_BYTES = 20;
 
     private KeyHold() {}
 
-    public static void write(long keyTag, Encoder out) {
-        out.varint(NO_CONNECTION).i64(keyTag);
+    /** The bytes that a message counts as. */
+    public static int weight(int length, int requests) {
+        return Math.max(length, requests * LEAST_REQUEST_BYTES);
     }
 
-    /** For a connection whose messages the leader has dropped, and drops from now on. A gateway of 0.7.0 only holds it. */
-    public static void writeClosing(long connection, Encoder out) {
-        write(connection, out);
-        out.flag(true);
-    }
-
-    /** After the tag. */
-    public static boolean readIsClosing(Decoder in) {
-        return in.hasRemaining() && in.flag();
+    public static void write(long keyTag, long bytes, Encoder out) {
+        out.varint(NO_CONNECTION).i64(keyTag).signed(bytes);
     }
 
     /** After the connection. */
     public static long readKeyTag(Decoder in) {
         return in.i64();
+    }
+
+    /** After the tag. */
+    public static long readBytes(Decoder in) {
+        return in.hasRemaining() ? in.signed() : 0;
     }
 }

@@ -33,8 +33,12 @@ class AbsentPartitionTest {
         rig.backends[0].heldKey = FakeVenue.TRADER;
         rig.backends[0].holders = List.of(1);
 
-        assertThat(acceptedOfTwoMore(even, 2)).isEqualTo(2);
-        assertThat(acceptedOfTwoMore(odd, 3)).isOne();
+        rig.run(10);
+        even.flood(2, 100);
+        odd.flood(3, 100);
+
+        assertThat(acceptedOfTwoMore(even, 2)).isEqualTo(Rig.FLOOD + 2);
+        assertThat(acceptedOfTwoMore(odd, 3)).isZero();
     }
 
     @Test

@@ -28,6 +28,7 @@ import kestrel.protocol.client.ReportCursor;
 import kestrel.protocol.funds.Call;
 import kestrel.protocol.funds.RequestRun;
 import org.jspecify.annotations.Nullable;
+import kestrel.protocol.funds.KeyHold;
 import org.junit.jupiter.api.Test;
 
 /** What a gateway does with connections that break the rules or its limits. */
@@ -246,22 +247,53 @@ class ApiTest {
     }
 
     @Test
-    void aKeyThatFundsHoldsIsNotReadBeyondOneOrderUntilTheHoldLapsesAndOthersAre() {
+    void aKeyThatFundsHoldsIsNotReadUntilTheHoldLapsesAndOthersAre() {
         Rig.User held = rig.connect(Rig.optionsFor(0));
         Rig.User other = rig.connect(new ClientOptions(List.of(Rig.ADDRESSES.getFirst()), "operator", "secret"));
         rig.backends[0].heldKey = FakeVenue.TRADER;
         rig.run(10);
-        for (long id = 1; id <= 2; id++) {
-            held.send(buy(1, id, 0));
-            other.send(buy(2, id, 0));
-            rig.run(1000);
-        }
-        assertThat(rig.venue.accepted).extracting(order -> order.account).containsExactlyInAnyOrder(1L, 2L, 2L);
+        held.flood(1, 1);
+        other.flood(2, 1);
+        rig.run(2000);
+        assertThat(rig.venue.accepted).hasSize(Rig.FLOOD).allMatch(order -> order.account == 2);
 
         rig.backends[0].heldKey = null;
-        rig.run(50);
-        assertThat(rig.venue.accepted).hasSize(4);
+        rig.run(KeyHold.LASTS_NANOS / 1_000_000 + 30);
+        assertThat(rig.venue.accepted).hasSize(2 * Rig.FLOOD);
         assertThat(held.client.reconnects()).isZero();
+    }
+
+    @Test
+    void aConnectionsBacklogReachesFundsAsThatAllowsAndInOrder() {
+        Rig.User user = rig.connect(Rig.optionsFor(0));
+        rig.backends[0].heldKey = FakeVenue.TRADER;
+        for (int flood = 0; flood < 20; flood++) {
+            rig.run(10);
+            user.flood(1, 1 + (long) flood * Rig.FLOOD);
+        }
+
+        for (int grants = 1; grants <= 10; grants++) {
+            rig.backends[0].grantedBytes = 2L * KeyHold.weight(0, Rig.FLOOD);
+            rig.run(50);
+            assertThat(rig.venue.accepted).hasSize(2 * grants * Rig.FLOOD);
+        }
+
+        assertThat(rig.venue.accepted).extracting(order -> order.clientOrderId).isSorted();
+    }
+
+    @Test
+    void whatAPausedConnectionHasDeliveredIsServedWhenItIsClosed() {
+        Rig.User user = rig.connect(Rig.optionsFor(0));
+        rig.backends[0].heldKey = FakeVenue.TRADER;
+        rig.run(10);
+        user.flood(1, 1);
+        rig.run(10);
+        assertThat(rig.venue.accepted).isEmpty();
+
+        rig.gatewayHost(0).post(rig.gateways[0]::leave);
+        rig.await(() -> rig.gateways[0].connections() == 0);
+
+        assertThat(rig.venue.accepted).hasSize(Rig.FLOOD);
     }
 
     @Test
@@ -304,11 +336,11 @@ class ApiTest {
         rig.run(1900);
         assertThat(rig.venue.unreadNotes).isZero();
 
-        user.send(buy(1, 1, 0));
+        user.flood(1, 1);
         rig.run(1000);
         assertThat(rig.venue.unreadNotes).isGreaterThan(20);
         rig.backends[0].heldKey = null;
-        rig.run(100);
+        rig.run(KeyHold.LASTS_NANOS / 1_000_000 + 30);
         rig.venue.unreadNotes = 0;
         rig.run(1000);
         assertThat(rig.venue.unreadNotes).isZero();

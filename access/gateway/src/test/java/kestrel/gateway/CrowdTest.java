@@ -7,6 +7,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import kestrel.client.Client;
 import kestrel.client.ClientGroup;
@@ -285,41 +286,36 @@ class CrowdTest {
         rig.run(10);
         crowd.buy(1, 1);
         rig.run(10);
-        crowd.buy(1, 2);
+        LongStream.rangeClosed(2, 40).forEach(id -> crowd.buy(1, id));
         rig.run(2000);
         assertThat(rig.gateways[0].pausedConnections()).isOne();
         assertThat(crowd.rested.getFirst()).containsExactly(1L);
 
         rig.backends[0].heldKey = null;
-        rig.run(100);
-        assertThat(crowd.rested.getFirst()).containsExactly(1L, 2L);
+        rig.run(KeyHold.LASTS_NANOS / 1_000_000 + 30);
+        assertThat(crowd.rested.getFirst()).hasSize(40).isSorted();
         assertThat(crowd.moves()).isZero();
     }
 
     @Test
-    void betweenTwoHoldsOnlySomeOfACrowdGoOnAndThoseHaveWaitedLongest() {
+    void aCrowdsBacklogStaysWithItButForWhatFundsAllowsToThoseThatHaveWaitedLongest() {
         Crowd crowd = onFirstGateway();
         rig.backends[0].heldKey = FakeVenue.TRADER;
-        rig.run(10);
-        for (long id = 1; id <= 2; id++) {
-            for (int account = 1; account <= SIZE; account++) {
+        for (int account = 1; account <= SIZE; account++) {
+            rig.run(account % 100 == 1 ? 10 : 0);
+            for (long id = 1; id <= 40; id++) {
                 crowd.buy(account, id);
-                rig.run(account % 100 == 0 ? 10 : 0);
             }
         }
+        rig.run(100);
 
-        rig.backends[0].heldKey = null;
-        rig.run(KeyHold.LASTS_NANOS / 1_000_000 + 5);
-        rig.backends[0].heldKey = FakeVenue.TRADER;
+        rig.backends[0].grantedBytes = KeyHold.weight(0, 100 * 40);
         rig.run(1000);
 
-        assertThat(rig.venue.accepted)
-                .filteredOn(order -> order.clientOrderId == 2)
-                .isNotEmpty()
-                .allMatch(order -> order.account <= 200);
+        assertThat(crowd.answered).hasSize(100 * 40).allMatch(account -> account <= 100);
         rig.backends[0].heldKey = null;
-        rig.run(200);
-        assertThat(crowd.answered).hasSize(2 * SIZE);
+        rig.await(() -> crowd.answered.size() == SIZE * 40);
+        assertThat(crowd.moves()).isZero();
     }
 
     @Test

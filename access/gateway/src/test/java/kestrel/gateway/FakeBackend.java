@@ -62,7 +62,7 @@ final class FakeBackend implements Backend {
     @Nullable
     Key heldKey;
 
-    /** What the next hold allows. */
+    /** How much more of the held key it takes. */
     long grantedBytes;
 
     List<Integer> holders = List.of(0, 1);
@@ -153,6 +153,9 @@ final class FakeBackend implements Backend {
         forwarded++;
         Decoder in = Decoder.of(message.toArray());
         new Envelope().read(in);
+        int length = in.remaining();
+        int requests = new RequestRun().checkMessage(new Decoder().wrap(in.array(), in.offset(), length));
+        grantedBytes = Math.max(0, grantedBytes - KeyHold.weight(length, requests));
         if (queueNanos > 0 && RequestRun.isNext(in)) {
             queued.add(new Queued(latestNanos + queueNanos, new Parcel(partition, new Encoder().raw(message))));
         } else {
@@ -206,7 +209,6 @@ final class FakeBackend implements Backend {
         if (listener != null && heldKey != null) {
             Encoder hold = new Encoder();
             KeyHold.write(Envelope.keyTagOf(heldKey), grantedBytes, hold);
-            grantedBytes = 0;
             for (int partition : holders) {
                 listener.onReply(partition, new Decoder().wrap(hold));
             }

@@ -31,6 +31,8 @@ import kestrel.simworld.World;
 final class Rig {
     static final List<Address> ADDRESSES = List.of(new Address("gateway-0", 1), new Address("gateway-1", 1));
 
+    static final int FLOOD = 150;
+
     final World world;
     final FakeVenue venue = new FakeVenue();
     final FakeBackend[] backends = new FakeBackend[2];
@@ -162,6 +164,13 @@ final class Rig {
             for (Request request : requests) {
                 await(() -> client.outstanding() < 1000);
                 assertThat(offer(request)).isTrue();
+            }
+        }
+
+        /** In one message, which is more than a hold spares. */
+        void flood(long account, long firstId) {
+            for (long id = firstId; id < firstId + FLOOD; id++) {
+                assertThat(offer(buy(account, id, 0))).isTrue();
             }
         }
 

@@ -4,13 +4,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
+import kestrel.platform.Agent;
 import kestrel.protocol.Decoder;
 import kestrel.protocol.Encoder;
 import kestrel.protocol.Key;
@@ -152,6 +155,7 @@ class InboxTest {
     @Test
     void onlyAKeyWithItsShareOfTheQueueIsHeldAndOnlyWhileItHasThat() {
         List<Long> held = new ArrayList<>();
+        KeyShares.Grants grants = (key, bytes) -> held.addAll(bytes == 0 ? List.of(key) : List.of());
         while (shared.bytes() < Inbox.MAX_BYTES / 8) {
             add("light", 1, 0);
         }
@@ -159,34 +163,38 @@ class InboxTest {
             add("heavy", 2, 0);
         }
 
-        shared.tend(0, held::add, _ -> {});
-        shared.tend(1, held::add, _ -> {});
-        shared.tend(KeyHold.REPEAT_NANOS, held::add, _ -> {});
-        while (shared.bytes() > Inbox.MAX_BYTES / 2) {
+        shared.tend(0, grants, _ -> {});
+        shared.tend(1, grants, _ -> {});
+        shared.tend(KeyHold.REPEAT_NANOS, grants, _ -> {});
+        while (shared.bytes() > Inbox.MAX_BYTES / 4) {
             shared.take();
         }
-        shared.tend(2 * KeyHold.REPEAT_NANOS, held::add, _ -> {});
+        shared.tend(2 * KeyHold.REPEAT_NANOS, grants, _ -> {});
 
         assertThat(held).containsExactly(Envelope.keyTagOf(key("heavy")), Envelope.keyTagOf(key("heavy")));
+        takeAll();
+        assertThat(shared.tend(2_000_000_000, grants, _ -> {})).isEqualTo(2_000_000_000 + KeyHold.REPEAT_NANOS);
+        assertThat(shared.tend(3_000_000_000L, grants, _ -> {})).isEqualTo(Agent.IDLE);
     }
 
     @ParameterizedTest
     @ValueSource(ints = {5, 20, 60})
-    void aCrowdThatObeysItsHoldsWaitsHalfASecondHoweverFastTheLeaderIs(int takenAtOnce) {
-        Set<Long> held = new HashSet<>();
+    void keysThatKeepToTheirGrantsWaitHalfASecondHoweverFastTheLeaderIs(int takenAtOnce) {
+        Map<Long, Long> granted = new HashMap<>();
         long takenPerSecond = takenAtOnce * 1_000_000_000L / KeyHold.REPEAT_NANOS;
         long waiting = 0;
-        for (long nanos = 0; nanos < 40_000_000_000L; nanos += KeyHold.REPEAT_NANOS) {
+        for (long nanos = 0; nanos < 20_000_000_000L; nanos += KeyHold.REPEAT_NANOS) {
             for (int key = 0; key < 20; key++) {
-                for (int i = 0; i < 4 && !held.contains(Envelope.keyTagOf("key" + key)); i++, waiting++) {
+                long left = granted.getOrDefault(Envelope.keyTagOf("key" + key), 4000L);
+                for (; left > 0; left -= 1000, waiting++) {
                     add("key" + key, key, 0);
                 }
             }
             for (int i = 0; i < takenAtOnce; i++, waiting--) {
                 shared.take();
             }
-            held.clear();
-            shared.tend(nanos, held::add, _ -> {});
+            granted.clear();
+            shared.tend(nanos, granted::put, _ -> {});
         }
 
         assertThat(waiting).isBetween(takenPerSecond * 4 / 10, takenPerSecond * 6 / 10);
@@ -203,7 +211,7 @@ class InboxTest {
             add("firm", 2, 0);
         }
 
-        assertThat(shared.tend(0, keys::add, connections::add)).isEqualTo(KeyHold.REPEAT_NANOS);
+        assertThat(shared.tend(0, (key, _) -> keys.add(key), connections::add)).isEqualTo(KeyHold.REPEAT_NANOS);
 
         assertThat(keys).isEmpty();
         assertThat(connections).containsExactly(FairQueue.idOf(0, 2));
@@ -253,13 +261,13 @@ class InboxTest {
         while (shared.bytes() < 4 * Inbox.FLOOD_BYTES) {
             add("heavy", 1, 0);
         }
-        shared.tend(0, _ -> {}, _ -> {});
-        shared.tend(400_000_000, _ -> {}, _ -> {});
+        shared.tend(0, (_, _) -> {}, _ -> {});
+        shared.tend(400_000_000, (_, _) -> {}, _ -> {});
         assertThat(shared.isFlooded()).isFalse();
-        shared.tend(500_000_000, _ -> {}, _ -> {});
+        shared.tend(500_000_000, (_, _) -> {}, _ -> {});
         assertThat(shared.isFlooded()).isTrue();
         takeAll();
-        shared.tend(500_000_001, _ -> {}, _ -> {});
+        shared.tend(500_000_001, (_, _) -> {}, _ -> {});
         assertThat(shared.isFlooded()).isFalse();
     }
 

@@ -312,7 +312,7 @@ class CrowdTest {
         rig.backends[0].grantedBytes = KeyHold.weight(0, 100 * 40);
         rig.run(1000);
 
-        assertThat(crowd.answered).hasSize(100 * 40).allMatch(account -> account <= 100);
+        assertThat(crowd.answered).hasSizeBetween(100 * 40, 110 * 40).allMatch(account -> account <= 200);
         rig.backends[0].heldKey = null;
         rig.await(() -> crowd.answered.size() == SIZE * 40);
         assertThat(crowd.moves()).isZero();

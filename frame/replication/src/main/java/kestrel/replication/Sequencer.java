@@ -45,6 +45,11 @@ final class Sequencer implements LogAuthor, QuotaScheduler.Rounds {
 
     private static final int LARGE_ROUND_BYTES = 2048;
 
+    /** A turn reads 64 KiB of each link, so one that has brought this much has probably left more. */
+    private static final int FULL_READ_BYTES = 48 << 10;
+
+    private static final int MOST_READING_TURNS = 16;
+
     private final Group group;
     private final Leader leader;
     private final ReplicatedLog log;
@@ -78,6 +83,8 @@ final class Sequencer implements LogAuthor, QuotaScheduler.Rounds {
     private long undoBytes;
     private long workAt;
     private long rounds;
+    private long readBytes;
+    private int readingTurns;
     private long lossProvedAfter = Long.MAX_VALUE;
 
     Sequencer(
@@ -140,6 +147,7 @@ final class Sequencer implements LogAuthor, QuotaScheduler.Rounds {
 
     void onMessage(Link from, Decoder message) {
         int origin = replies.origin(from);
+        readBytes += message.remaining();
         Encoder early = inbox.add(origin, message);
         if (early != null) {
             filling.early(origin, early);
@@ -241,7 +249,18 @@ final class Sequencer implements LogAuthor, QuotaScheduler.Rounds {
     long work(long nowNanos) {
         quotas.observe(nowNanos);
         long holdsDue = inbox.tend(nowNanos, holdKey, holdConnection);
-        return Math.min(holdsDue, decide(nowNanos));
+        return readsOn() ? nowNanos : Math.min(holdsDue, decide(nowNanos));
+    }
+
+    /**
+     * Where rounds run on this thread, one read for each round would leave a backlog in the gateways' links. Keys take no turns there,
+     * cancels cannot pass, and the links would look slow.
+     */
+    private boolean readsOn() {
+        boolean isBehind = readBytes >= FULL_READ_BYTES && inbox.bytes() > readBytes && !offloadThread.hasThread();
+        readBytes = 0;
+        readingTurns = isBehind && readingTurns < MOST_READING_TURNS ? readingTurns + 1 : 0;
+        return readingTurns > 0;
     }
 
     private long decide(long nowNanos) {

@@ -93,6 +93,8 @@ final class SocketNetwork implements Network {
     private final List<LoopChannel> linkChannels = new ArrayList<>();
     private @Nullable LoopLink link;
     private long noteAtNanos;
+    /** Other loops read it. */
+    private volatile long dialledGapNanos;
 
     SocketNetwork(EventLoop loop, EventLoopGroup netty, EventLoop.Options options) {
         this.loop = loop;
@@ -160,7 +162,8 @@ final class SocketNetwork implements Network {
         SocketConnection connection = new SocketConnection(
                 loop, this, listener, new FrameReader(space), tls == null ? null : () -> tls.accept(buffers));
         if (tls != null) {
-            if (handshakes.size() >= maxHandshakes) {
+            if (handshakes.size() >= maxHandshakes
+                    || (handshakes.size() >= MemoryBudget.FEW_STRANGERS && OpenFiles.free() < 0)) {
                 handshakes.getFirst().lost("too many TLS handshakes are under way");
             }
             handshakes.add(connection);
@@ -235,6 +238,18 @@ final class SocketNetwork implements Network {
 
     Pacer pacer() {
         return pacer;
+    }
+
+    /** The least gap of the paced connection that this loop dialled and has written to last. It is zero if there is none. */
+    long dialledGapNanos() {
+        return dialledGapNanos;
+    }
+
+    void onDialledGap(long leastGapNanos) {
+        // A volatile write is a fence.
+        if (dialledGapNanos != leastGapNanos) {
+            dialledGapNanos = leastGapNanos;
+        }
     }
 
     /**

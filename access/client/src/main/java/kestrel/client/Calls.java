@@ -38,11 +38,15 @@ final class Calls {
     private static final int MAX_OPEN = 1 << 16;
     private static final Backoff RETRIES = new Backoff(20_000_000, 250_000_000);
 
+    /** A session store's append may wait so much longer than other calls, for as long as its partition shows that it is working. */
+    private static final long QUEUED_APPEND_NANOS = 50_000_000_000L;
+
     private static final class Open {
         final long id;
         final IntSupplier destination;
         final Call call;
-        final long deadlineNanos;
+        final long firstDeadlineNanos;
+        long deadlineNanos;
         final CompletableFuture<Reply> reply = new CompletableFuture<>();
         final List<OpenOrder> ordersSoFar = new ArrayList<>(0);
         int partition;
@@ -102,6 +106,7 @@ final class Calls {
             this.destination = destination;
             this.call = call;
             this.deadlineNanos = deadlineNanos;
+            firstDeadlineNanos = deadlineNanos;
         }
     }
 
@@ -121,6 +126,10 @@ final class Calls {
     /** When each partition last replied. */
     private final Map<Integer, Long> heardNanos = new HashMap<>();
 
+    /** The partitions that have answered requests, or said that those wait their turn, since {@link #waitLongerForQueuedAppends}. */
+    private long working;
+
+    private long extendNanos;
     private long makeRoomNanos;
     private long lastId;
     private @Nullable ClientException failure;
@@ -270,6 +279,38 @@ final class Calls {
         }
     }
 
+    void onAnswers(int partition) {
+        working |= 1L << partition;
+    }
+
+    /** One that timed out would end its FIX session, whose logon and resends would then add to the backlog that it waited behind. */
+    private void waitLongerForQueuedAppends(long nowNanos) {
+        extendNanos = nowNanos + timeoutNanos / 8;
+        for (Open call : open.values()) {
+            if (call.call instanceof SessionStoreCall.Append
+                    && call.lastRefusal == null
+                    && (working >>> call.partition & 1) != 0) {
+                call.deadlineNanos = Math.min(call.firstDeadlineNanos + QUEUED_APPEND_NANOS, nowNanos + timeoutNanos);
+            }
+        }
+        working = 0;
+    }
+
+    /** Deadlines rise with the ids, but for those that have been put off. */
+    private @Nullable Open nextToTimeOut() {
+        if (open.isEmpty()) {
+            return null;
+        }
+        Open next = null;
+        for (Open call : open.values()) {
+            next = next == null || call.deadlineNanos < next.deadlineNanos ? call : next;
+            if (call.deadlineNanos == call.firstDeadlineNanos) {
+                break;
+            }
+        }
+        return next;
+    }
+
     void onReply(Reply reply) {
         switch (reply) {
             case Reply.Attached _, Reply.Fenced _ -> throw new IllegalArgumentException("that answers no call");
@@ -374,15 +415,18 @@ final class Calls {
     }
 
     long step(long nowNanos, Encoder out) {
-        while (!open.isEmpty() && open.firstEntry().getValue().deadlineNanos <= nowNanos) {
-            Open late = open.firstEntry().getValue();
+        if (nowNanos >= extendNanos) {
+            waitLongerForQueuedAppends(nowNanos);
+        }
+        for (Open late; (late = nextToTimeOut()) != null && late.deadlineNanos <= nowNanos; ) {
             remove(late).completeExceptionally(new ClientException(ClientException.TIMED_OUT, whyLate(late)));
         }
         long due = Math.min(dispense(nowNanos), fallbacks.isEmpty() ? Agent.IDLE : fallBack(nowNanos));
-        if (open.isEmpty()) {
+        Open next = nextToTimeOut();
+        if (next == null) {
             return Agent.IDLE;
         }
-        due = Math.min(due, open.firstEntry().getValue().deadlineNanos);
+        due = Math.min(due, next.deadlineNanos);
         if (gateway.isImpaired() && open.size() > MAX_IN_FLIGHT) {
             makeRoom(nowNanos);
             due = Math.min(due, makeRoomNanos);

@@ -599,6 +599,7 @@ public final class Client extends ClientCalls implements Agent {
             outages.onHeard(partition);
             if (AnswerRun.isNext(message)) {
                 attachment.onAnswers();
+                calls.onAnswers(partition);
                 midFrame = true;
                 if (reporter.onAnswers(attachment.window, message)) {
                     sweep.schedule();

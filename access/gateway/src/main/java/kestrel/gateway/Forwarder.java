@@ -17,6 +17,7 @@ import kestrel.protocol.funds.Envelope;
 import kestrel.protocol.funds.KeyHold;
 import kestrel.protocol.funds.Reply;
 import kestrel.protocol.funds.RequestRun;
+import kestrel.protocol.funds.SessionStoreCall;
 import org.agrona.collections.Long2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
@@ -62,7 +63,7 @@ final class Forwarder implements Backend.Listener {
         /** Those with a new leader, of which it has yet to be told. */
         private long untoldLeaders;
 
-        /** Those that it has sent requests since their last answers, or at which it is paused. */
+        /** Those that it has sent requests or appends since their last answers, or at which it is paused. */
         private long awaited;
 
         private boolean hasHeardAnswers;
@@ -103,6 +104,7 @@ final class Forwarder implements Backend.Listener {
             if (requests == 0) {
                 called |= 1L << partition;
                 hasTimers |= AccountCall.Timer.isNext(message);
+                awaited |= SessionStoreCall.Append.isNext(message) ? 1L << partition : 0;
             } else {
                 awaited |= 1L << partition;
                 session = check.session;
@@ -204,9 +206,12 @@ final class Forwarder implements Backend.Listener {
             return isPaused;
         }
 
-        /** A run with no answers, which keeps a client of 0.7.0 from resending. Its copies would lengthen the queue that it waits for. */
+        /**
+         * A run with no answers says that funds is working through a backlog. Without it a client of 0.7.0 would resend, and a FIX session
+         * would give up, and either would lengthen that backlog.
+         */
         private void reassure() {
-            for (long left = awaited & reassuring; left != 0 && session != 0; left &= left - 1) {
+            for (long left = awaited & reassuring; left != 0; left &= left - 1) {
                 noAnswers.start(session, out.clear());
                 caller.onFunds(Long.numberOfTrailingZeros(left), view.wrap(out));
             }

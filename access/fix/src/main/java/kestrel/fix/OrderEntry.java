@@ -103,6 +103,7 @@ final class OrderEntry {
 
     boolean hasRoom() {
         return parked == null
+                && store.sessionStore.keepsUp()
                 && undecided.size()
                         < Math.clamp(
                                 store.sessionStore.roomBytes() / ROOM_PER_UNDECIDED, LEAST_UNDECIDED, MAX_UNDECIDED)

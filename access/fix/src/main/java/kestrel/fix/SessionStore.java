@@ -44,6 +44,11 @@ final class SessionStore {
      */
     private static final int GAP_PART = 5;
 
+    /** Behind a backlog a session takes on only what funds stores in this time. Its reports and Heartbeats wait behind all that. */
+    private static final long LONGEST_WAIT_NANOS = 2_000_000_000L;
+
+    private static final long LEAST_UNWRITTEN_BYTES = 4096;
+
     private static final int MAX_READS_IN_FLIGHT = 4;
     private static final long SCARCE_BYTES = 8 << 20;
 
@@ -56,6 +61,9 @@ final class SessionStore {
         final boolean idle;
         final long sealedNanos;
         final Decoder bytes = new Decoder();
+        /** What was durable when it first left. */
+        long durableBefore = Long.MAX_VALUE;
+
         boolean inFlight;
         boolean stored;
         /** It reached funds before an earlier piece, and waits until it is the first. */
@@ -88,6 +96,7 @@ final class SessionStore {
     private long carried;
 
     private long neededBytes;
+    private long mostUnwrittenBytes = Long.MAX_VALUE;
 
     /** Where the length of the open record goes, and how many bytes are kept for it. */
     private int lengthAt;
@@ -209,6 +218,11 @@ final class SessionStore {
 
     boolean isWriting() {
         return durable < sealed;
+    }
+
+    /** If not, the firm's backlog should wait in its socket, and the reply to a block will wake the session. */
+    boolean keepsUp() {
+        return end() - durable < mostUnwrittenBytes || !isWriting();
     }
 
     /** If not, the reply to a block will wake the session. */
@@ -338,6 +352,7 @@ final class SessionStore {
     /** Funds turns down a piece that leaves a hole just as it does a fenced writer's, so only the first can tell. */
     private void write(Piece piece, boolean first) {
         piece.inFlight = true;
+        piece.durableBefore = Math.min(piece.durableBefore, durable);
         findBytes(piece);
         SessionStoreCarrier bearer = carrier == null || carrier.hasStopped() ? null : carrier;
         var call = (bearer == null ? remote : bearer.sessionStore())
@@ -355,6 +370,12 @@ final class SessionStore {
             while (!pieces.isEmpty() && pieces.element().stored) {
                 Piece done = pieces.remove();
                 durable = done.endsBlock ? done.to : durable;
+                long waitedNanos = context.nanos() - done.sealedNanos;
+                mostUnwrittenBytes = waitedNanos < LONGEST_WAIT_NANOS / 4
+                        ? Long.MAX_VALUE
+                        : Math.max(
+                                LEAST_UNWRITTEN_BYTES,
+                                (done.to - done.durableBefore) * LONGEST_WAIT_NANOS / waitedNanos);
             }
             writePieces();
         });

@@ -26,9 +26,9 @@ import kestrel.protocol.client.Frames;
 import kestrel.protocol.client.GatewayMessage;
 import kestrel.protocol.client.ReportCursor;
 import kestrel.protocol.funds.Call;
+import kestrel.protocol.funds.KeyHold;
 import kestrel.protocol.funds.RequestRun;
 import org.jspecify.annotations.Nullable;
-import kestrel.protocol.funds.KeyHold;
 import org.junit.jupiter.api.Test;
 
 /** What a gateway does with connections that break the rules or its limits. */

@@ -88,7 +88,7 @@ final class KeyShares {
         DoubleStream others = Arrays.stream(queue.keys())
                 .filter(key -> !rationed.containsKey(key))
                 .mapToDouble(queue::bytesOf);
-        DoubleStream unbounded = DoubleStream.generate(() -> roomBytes).limit(rationed.size());
-        return (long) LogQuota.fairShare(roomBytes, DoubleStream.concat(others, unbounded));
+        DoubleStream unbounded = DoubleStream.generate(() -> (double) roomBytes).limit(rationed.size());
+        return (long) LogQuota.fairShare((double) roomBytes, DoubleStream.concat(others, unbounded));
     }
 }

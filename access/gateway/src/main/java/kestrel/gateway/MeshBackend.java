@@ -253,7 +253,7 @@ final class MeshBackend implements Backend {
             Link leader = leaders.leader(partition);
             if (leader != null) {
                 pulse(leader).check(watchedNanos);
-                leader.sharePeer(gatewayCount / tenures.length);
+                leader.carryClients(gatewayCount / tenures.length);
             }
         }
         for (Stream stream : streams) {

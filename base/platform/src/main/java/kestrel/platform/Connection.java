@@ -16,8 +16,11 @@ public interface Connection {
         return 0;
     }
 
-    /** Says how many processes keep the peer as busy as this one does. See {@link Pacer#sharedGapNanos}. */
-    default void sharePeer(int senders) {}
+    /**
+     * Says that it carries clients' requests, to a peer that so many processes send theirs. See {@link Pacer#sharedGapNanos}. The threads
+     * that serve those clients follow its pace as of the last call.
+     */
+    default void carryClients(int senders) {}
 
     /** Bytes that the peer's slowness keeps queued here. The sender must bound them. */
     long unsentBytes();

@@ -378,7 +378,7 @@ public final class EventLoop implements Platform, AutoCloseable {
 
     private void paceTurnsAs(EventLoop served) {
         int cores = Runtime.getRuntime().availableProcessors();
-        turnPacer = new TurnPacer(served.network::dialledGapNanos, () -> IdleCores.runnableThreads() > cores);
+        turnPacer = new TurnPacer(served.network::clientsGapNanos, () -> IdleCores.runnableThreads() > cores);
     }
 
     Poller poller() {

@@ -167,8 +167,9 @@ final class SocketConnection extends ChannelInboundHandlerAdapter implements Con
     }
 
     @Override
-    public void sharePeer(int count) {
+    public void carryClients(int count) {
         senders = count;
+        network.onClientsGap(leastGapNanos);
     }
 
     @Override
@@ -316,10 +317,6 @@ final class SocketConnection extends ChannelInboundHandlerAdapter implements Con
     private void pace() {
         if (++pacedWrites % WRITES_PER_SAMPLE == 0) {
             leastGapNanos = Math.min(leastGapNanos, Pacer.leastGapNanos(Transport.roundTripNanos(socket())));
-        }
-        // A client that is far away says nothing of what this machine's packets cost.
-        if (socket().parent() == null) {
-            network.onDialledGap(leastGapNanos);
         }
         long nowNanos = loop.nanos();
         dueNanos = network.pacer().onWrite(nowNanos, leastGapNanos, dueNanos);

@@ -94,7 +94,7 @@ final class SocketNetwork implements Network {
     private @Nullable LoopLink link;
     private long noteAtNanos;
     /** Other loops read it. */
-    private volatile long dialledGapNanos;
+    private volatile long clientsGapNanos;
 
     SocketNetwork(EventLoop loop, EventLoopGroup netty, EventLoop.Options options) {
         this.loop = loop;
@@ -240,16 +240,13 @@ final class SocketNetwork implements Network {
         return pacer;
     }
 
-    /** The least gap of the paced connection that this loop dialled and has written to last. It is zero if there is none. */
-    long dialledGapNanos() {
-        return dialledGapNanos;
+    /** The least gap of the connection that carries this loop's clients, or zero. See {@link Connection#carryClients}. */
+    long clientsGapNanos() {
+        return clientsGapNanos;
     }
 
-    void onDialledGap(long leastGapNanos) {
-        // A volatile write is a fence.
-        if (dialledGapNanos != leastGapNanos) {
-            dialledGapNanos = leastGapNanos;
-        }
+    void onClientsGap(long leastGapNanos) {
+        clientsGapNanos = leastGapNanos;
     }
 
     /**

@@ -4,7 +4,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 
 /**
- * Spaces the wake-ups of a thread that serves a gateway's clients, where the gateway paces its links to the cluster. On such machines a
+ * Spaces the wake-ups of a thread that serves a gateway's clients, where the gateway paces its link to the leader. On such machines a
  * wake-up, a system call and a packet each cost more than a request does. What comes while the thread rests wakes nobody, and is then
  * read, passed on and answered together. A thread that was idle wakes at once. See journal/web-cost.md.
  */

@@ -117,10 +117,10 @@ public final class Link {
         return connection == null ? 0 : connection.paceNanos();
     }
 
-    /** See {@link Connection#sharePeer}. It lasts for the present connection. */
-    public void sharePeer(int senders) {
+    /** See {@link Connection#carryClients}. It lasts for the present connection. */
+    public void carryClients(int senders) {
         if (connection != null) {
-            connection.sharePeer(senders);
+            connection.carryClients(senders);
         }
     }
 

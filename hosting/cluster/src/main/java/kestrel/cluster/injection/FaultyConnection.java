@@ -93,8 +93,8 @@ final class FaultyConnection implements Connection, Connection.Listener {
     }
 
     @Override
-    public void sharePeer(int senders) {
-        socket().sharePeer(senders);
+    public void carryClients(int senders) {
+        socket().carryClients(senders);
     }
 
     @Override

@@ -32,6 +32,7 @@ Figures are processor time from `/proc`, and shares from async-profiler with ker
 | An API's or socket thread wakes at most once in a link's gap (`TurnPacer`) | [Below](#wake-ups) |
 | An acknowledgement in a crowd waits as long as results take (`DeferredAnswers`) | [Below](#a-crowds-packets) |
 | Over three gateways share the packets that they send a leader (`Pacer.sharedGapNanos`) | By counting, eight send 7,500 a second where they could send 20,000, and a request waits 0.3 ms longer. Not measured |
+| A table narrows the search for an account's subscription (`RangeDirectory`) | 72 to 26 ns among 12,500, in a loop that empties the cache between runs of 300. From this host's profile I had put the search at 5% of a core, and left it. On separate machines it was 14 |
 | The leader fetches a crowd's sessions ahead (`SessionPrefetch`) | [Below](#the-leader) |
 
 Each quick reader gives up on whatever is unusual, and is tested against the general one on damaged input. One trap was found by reading Netty: a decoder that hands nothing on is read again, even while reading is paused.
@@ -93,7 +94,7 @@ A first version with three longer loops gave only 0.87. A follower takes 1.4 tim
 
 | | Would save, estimated from the profiles |
 |---|---|
-| A table by account, in place of `SubscriptionIndex`'s binary search | 2.5% of a core at 300,000 a second |
+| Making the cursor of a ping's answer without touching the subscription's own | 2% of a core, of the 6 that those answers take |
 | Skipping a named result's numbers by words (`NamedResult`) | 2% of a core |
 | Looking at a quiet WebSocket's deadlines less often than five times a second | 3% of a core for 6,000 |
 | TLS on links | Nothing was found. Its cost is for each record and not for each byte, so only pacing lowers it |

@@ -205,6 +205,8 @@ final class SubscriptionIndex {
         /** Whether no two slices overlap, as with a crowd of clients that each have their own accounts. */
         private boolean apart;
 
+        private final RangeDirectory directory = new RangeDirectory();
+
         Stream<Item> items() {
             return Stream.concat(
                     IntStream.range(0, count).mapToObj(i -> new Item(firsts[i], lasts[i], owners[i])), added.stream());
@@ -231,7 +233,7 @@ final class SubscriptionIndex {
                 summarize();
             }
             if (count > FEW_SLICES && apart) {
-                findOnlyOne(account, feed, matches);
+                consider(directory.floor(account), account, feed, matches);
                 return;
             }
             if (count > FEW_SLICES) {
@@ -277,15 +279,6 @@ final class SubscriptionIndex {
             owners[at] = owner;
         }
 
-        /** A binary search without branches, since accounts come in no order that could be predicted. */
-        private void findOnlyOne(long account, Feed feed, Matches matches) {
-            int at = 0;
-            for (int span = count; span > 1; span -= span / 2) {
-                at += (span / 2) & (int) ~((account - firsts[at + span / 2]) >> (Long.SIZE - 1));
-            }
-            consider(at, account, feed, matches);
-        }
-
         private void consider(int at, long account, Feed feed, Matches matches) {
             matches.considered++;
             if (account >= firsts[at] && account <= lasts[at]) {
@@ -321,6 +314,7 @@ final class SubscriptionIndex {
                 at++;
             }
             apart = at >= count;
+            directory.use(firsts, count);
             if (!apart) {
                 summarize(0, count);
             }

@@ -2,11 +2,11 @@ package kestrel.funds.sessions;
 
 import static kestrel.state.RecordTable.NONE;
 
+import java.util.Arrays;
 import java.util.function.IntConsumer;
 import kestrel.funds.Waiters;
 import kestrel.funds.changes.Recorder;
 import kestrel.funds.shares.Capacity;
-import org.agrona.collections.Long2LongHashMap;
 
 /**
  * Bounds the memory for the answers that funds keeps so that retries get the same result, without ending any session.
@@ -20,6 +20,7 @@ final class AnswerRoom {
     private static final long STALE_NANOS = 30_000_000_000L;
 
     private static final long SEARCH_GAP_NANOS = 1_000_000_000;
+    private static final long UNHEARD = -1;
 
     private final Sessions sessions;
     private final Recorder recorder;
@@ -27,7 +28,7 @@ final class AnswerRoom {
     private final Waiters waiters;
     private final IntConsumer sendBack;
     /** By session, when this leader last heard from it. */
-    private final Long2LongHashMap heardNanos = new Long2LongHashMap(-1);
+    private long[] heardNanos = {};
 
     private long searchAtNanos;
 
@@ -42,7 +43,12 @@ final class AnswerRoom {
     /** Whether the session's next requests may be decided. If not, it has been sent back. */
     boolean admits(Attachment from, int requests) {
         int slot = from.slot();
-        heardNanos.put(slot, waiters.now());
+        if (slot >= heardNanos.length) {
+            int known = heardNanos.length;
+            heardNanos = Arrays.copyOf(heardNanos, 2 * slot);
+            Arrays.fill(heardNanos, known, heardNanos.length, UNHEARD);
+        }
+        heardNanos[slot] = waiters.now();
         if (isShort() && waiters.now() >= searchAtNanos) {
             searchAtNanos = waiters.now() + SEARCH_GAP_NANOS;
             sessions.slots().stream()
@@ -58,7 +64,7 @@ final class AnswerRoom {
     }
 
     long heardNanos(int slot) {
-        return heardNanos.get(slot);
+        return slot < heardNanos.length ? heardNanos[slot] : UNHEARD;
     }
 
     /** Follows a key's requests. It frees more than it must, so that the search is rare. */

@@ -27,7 +27,8 @@ class RangeDirectoryTest {
             directory.use(Arrays.copyOf(firsts, firsts.length + 3), firsts.length);
             for (int search = 0; search < 400; search++) {
                 long near = firsts[random.nextInt(firsts.length)] + random.nextInt(3) - 1;
-                long wanted = search % 50 == 0 ? Long.MAX_VALUE : random.nextBoolean() ? number(bits) : Math.max(0, near);
+                long wanted =
+                        search % 50 == 0 ? Long.MAX_VALUE : random.nextBoolean() ? number(bits) : Math.max(0, near);
                 int found = Arrays.binarySearch(firsts, wanted);
                 assertThat(directory.floor(wanted)).isEqualTo(found >= 0 ? found : Math.max(0, -found - 2));
             }

@@ -1,11 +1,8 @@
 package kestrel.gateway;
 
 import java.util.ArrayDeque;
-import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import kestrel.protocol.Decoder;
 import kestrel.protocol.Encoder;
@@ -14,14 +11,15 @@ import kestrel.protocol.MalformedException;
 import kestrel.protocol.Venue;
 import kestrel.protocol.funds.AccountCall;
 import kestrel.protocol.funds.AccountReply;
+import kestrel.protocol.funds.AnswerRun;
 import kestrel.protocol.funds.Call;
 import kestrel.protocol.funds.Envelope;
 import kestrel.protocol.funds.KeyHold;
 import kestrel.protocol.funds.Reply;
 import kestrel.protocol.funds.RequestRun;
-import org.agrona.collections.Long2LongHashMap;
+import kestrel.protocol.funds.SessionStoreCall;
 import org.agrona.collections.Long2ObjectHashMap;
-import org.agrona.collections.LongHashSet;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Carries callers' messages to funds and the replies back, for every API. It checks their form; funds checks their
@@ -31,8 +29,17 @@ final class Forwarder implements Backend.Listener {
     static final long PAUSE_BYTES = 4 << 20;
     static final long LIMIT_BYTES = 64 << 20;
 
-    /** A hold pauses so many of a key's connections at once. Of a larger crowd it pauses only those that send meanwhile. */
-    static final int FEW_ROUTES = 64;
+    /** A connection may send so much beyond what its hold allows. So a quiet one can still attach and cancel. */
+    private static final int SPARED_BYTES = 2048;
+
+    /** Paused callers' messages may fill this part of the links' memory. Beyond that they are sent in spite of their holds. */
+    private static final int KEPT_PART = 4;
+
+    /** Orders count once more for each so many routes, or what a crowd is spared would be a backlog of its own. */
+    private static final int ROUTES_SPARED_ORDERS = 256;
+
+    /** Two of these must be within the three seconds after which a client of 0.7.0 resends all that has no answer. */
+    private static final long REASSURING_GAP_NANOS = 1_000_000_000;
 
     /** A caller that sent anything this long before a leader's last reply, or later, may be waiting for that leader. */
     private static final long UNANSWERED_NANOS = 100_000_000;
@@ -43,7 +50,7 @@ final class Forwarder implements Backend.Listener {
     private static final long TELLING_GAP_NANOS = 2_000_000;
 
     /** One caller's way to funds. */
-    final class Route {
+    final class Route implements PausedSenders.Sender {
         private final long id = ++lastId;
         private final Caller caller;
         private final Key key;
@@ -53,19 +60,20 @@ final class Forwarder implements Backend.Listener {
         /** Those at which it may have reads waiting. */
         private long called;
 
-        /** Those whose holds of its key apply to it: those that it has sent requests, or anything during a hold. Until then, all. */
-        private long burdened;
-
-        /** Those whose links have no room for it. */
-        private long pausedBy;
-
         /** Those with a new leader, of which it has yet to be told. */
         private long untoldLeaders;
 
+        /** Those that it has sent requests or appends since their last answers, or at which it is paused. */
+        private long awaited;
+
+        private boolean hasHeardAnswers;
+        private long session;
+        private long sparedBytes;
         private long forwardedNanos = Long.MIN_VALUE;
         private byte[] envelope = {};
         private long envelopeVersion = -1;
-        private boolean isHeld;
+        private boolean isPaused;
+        private @Nullable KeptMessages kept;
         private boolean hasTimers;
 
         private Route(Key key, Caller caller) {
@@ -93,32 +101,34 @@ final class Forwarder implements Backend.Listener {
             }
             // Every client attaches to every partition, and must not wait for one that it has no other use for.
             boolean burdens = partitions == 1 || !Call.Attach.isNext(message);
-            if (requests > 0 || (burdens && holds.containsKey(holdOf(keyTag, partition)))) {
-                burdened |= 1L << partition;
-            }
             if (requests == 0) {
                 called |= 1L << partition;
                 hasTimers |= AccountCall.Timer.isNext(message);
+                awaited |= SessionStoreCall.Append.isNext(message) ? 1L << partition : 0;
+            } else {
+                awaited |= 1L << partition;
+                session = check.session;
             }
-            Venue venue = backend.venue();
-            long version = venue == null ? 0 : venue.version();
-            if (version != envelopeVersion) {
-                envelopeVersion = version;
-                envelope = Envelope.write(id, key, version, out.clear()).toArray();
+            int weight = KeyHold.weight(message.remaining(), requests);
+            PausedSenders.Line line = lineOf(partition);
+            if (line == null || line.isOpen()) {
+                sparedBytes = 0;
+            } else if (burdens && !isSpared(weight, requests > 0 && !check.onlyCancels)) {
+                pause(partition, line);
             }
-            backend.send(
-                    partition, out.clear().raw(envelope, 0, envelope.length).raw(message));
+            if (isPaused) {
+                keep(partition, weight, message);
+            } else {
+                send(partition, weight, message);
+            }
             if (unsent > pauseBytes && partitions > 1 && !backend.reachesFunds(partition)) {
                 // A pause would last until the link timed out, and stop the caller's other accounts too.
                 backend.hangUpOnLeader(partition);
-            } else if (unsent > pauseBytes && burdens && !has(pausedBy, partition)) {
-                pausedBy |= 1L << partition;
-                full |= 1L << partition;
-                paused.add(this);
-                applyPressure();
+            } else if (unsent > pauseBytes && burdens) {
+                pause(partition, paused.open(partition, PausedSenders.LINK));
             }
-            if (burdens && !holds.isEmpty()) {
-                followHolds();
+            if (isPaused && hasTimers) {
+                unread.add(this);
             }
             forwardedNanos = turnNanos;
             tellNewLeaders();
@@ -133,31 +143,86 @@ final class Forwarder implements Backend.Listener {
             }
         }
 
-        private void followHolds() {
-            boolean held = false;
-            for (int partition = 0; partition < partitions && !held; partition++) {
-                held = holds.containsKey(holdOf(id, partition))
-                        || ((burdened == 0 || has(burdened, partition))
-                                && holds.containsKey(holdOf(keyTag, partition)));
+        private void send(int partition, int weight, Decoder message) {
+            Venue venue = backend.venue();
+            long version = venue == null ? 0 : venue.version();
+            if (version != envelopeVersion) {
+                envelopeVersion = version;
+                envelope = Envelope.write(id, key, version, out.clear()).toArray();
             }
-            if (isHeld != held) {
-                isHeld = held;
-                var _ = held ? heldRoutes.add(this) : heldRoutes.remove(this);
-                applyPressure();
-            }
-        }
-
-        /** One with timers is held only once it sends again, since they do not run meanwhile, and it may be dead. */
-        private void onHoldsChanged() {
-            if (isHeld || !hasTimers) {
-                followHolds();
+            backend.send(
+                    partition, out.clear().raw(envelope, 0, envelope.length).raw(message));
+            PausedSenders.Line line = lineOf(partition);
+            if (line != null) {
+                line.charge(weight);
             }
         }
 
-        private void applyPressure() {
-            boolean waits = isHeld || pausedBy != 0;
-            var _ = (hasTimers && waits) ? unread.add(this) : unread.remove(this);
-            caller.onBackPressure(waits);
+        private PausedSenders.@Nullable Line lineOf(int partition) {
+            PausedSenders.Line own = paused.find(partition, id);
+            return own == null ? paused.find(partition, keyTag) : own;
+        }
+
+        private boolean isSpared(int weight, boolean hasOrders) {
+            sparedBytes += weight * (hasOrders ? 1L + routes.size() / ROUTES_SPARED_ORDERS : 1);
+            return sparedBytes <= SPARED_BYTES;
+        }
+
+        private void pause(int partition, PausedSenders.Line line) {
+            awaited |= 1L << partition;
+            if (!isPaused) {
+                isPaused = true;
+                paused.add(this, line);
+                caller.onBackPressure(true);
+            }
+        }
+
+        private void keep(int partition, int weight, Decoder message) {
+            kept = kept == null ? new KeptMessages() : kept;
+            keptBytes -= kept.size();
+            kept.add(partition, weight, message);
+            keptBytes += kept.size();
+            if (keptBytes > linksBytes / KEPT_PART) {
+                sendKept(Long.MAX_VALUE);
+            }
+        }
+
+        private void sendKept(long weight) {
+            if (kept != null && !kept.take(weight, this::send)) {
+                keptBytes -= kept.size();
+                kept = null;
+            }
+        }
+
+        @Override
+        public boolean takeTurn(long bytes) {
+            sendKept(bytes);
+            if (kept == null) {
+                isPaused = false;
+                sparedBytes = 0;
+                unread.remove(this);
+                caller.onBackPressure(false);
+            }
+            return isPaused;
+        }
+
+        /**
+         * A run with no answers says that funds is working through a backlog. Without it a client of 0.7.0 would resend, and a FIX session
+         * would give up, and either would lengthen that backlog.
+         */
+        private void reassure() {
+            for (long left = awaited & reassuring; left != 0; left &= left - 1) {
+                noAnswers.start(session, out.clear());
+                caller.onFunds(Long.numberOfTrailingZeros(left), view.wrap(out));
+            }
+        }
+
+        private void onReply(int partition, Decoder message) {
+            if (AnswerRun.isNext(message)) {
+                hasHeardAnswers = true;
+                awaited &= isPaused ? -1 : ~(1L << partition);
+            }
+            caller.onFunds(partition, message);
         }
 
         private void tellCalled(Call call) {
@@ -170,12 +235,12 @@ final class Forwarder implements Backend.Listener {
 
         void close() {
             routes.remove(id);
-            heldRoutes.remove(this);
-            routesByKey.computeIfPresent(
-                    keyTag, (_, others) -> others.remove(this) && others.isEmpty() ? null : others);
+            // A client may hang up right behind its cancels.
+            sendKept(Long.MAX_VALUE);
             tellCalled(new Call.Hangup());
             called = 0;
             untoldLeaders = 0;
+            awaited = 0;
             paused.remove(this);
             unread.remove(this);
         }
@@ -192,15 +257,15 @@ final class Forwarder implements Backend.Listener {
 
     private final Stopwatch stopwatch;
     private final Long2ObjectHashMap<Route> routes = new Long2ObjectHashMap<>();
-    private final Map<Long, Set<Route>> routesByKey = new HashMap<>();
-    private final Set<Route> heldRoutes = new LinkedHashSet<>();
-    private final Set<Route> paused = new LinkedHashSet<>();
-    /** The partitions that any of those may wait for. */
-    private long full;
-    /** Those with timers that are paused or held. */
+    private final PausedSenders paused = new PausedSenders(this::hasRoomOnLink);
+    /** Those with timers that are paused. */
     private final Set<Route> unread = new LinkedHashSet<>();
-    /** Until when each key or connection that a partition has asked to hold is not read, by {@link #holdOf}. */
-    private final Long2LongHashMap holds = new Long2LongHashMap(Long.MIN_VALUE);
+
+    /** The partitions that have sent holds since callers were last reassured, and those that had by then. */
+    private long backlogged;
+
+    private long reassuring;
+    private final ArrayDeque<Route> unassured = new ArrayDeque<>();
 
     /** Those that wait for their turn to be told of a new leader. */
     private final ArrayDeque<Route> untold = new ArrayDeque<>();
@@ -208,13 +273,15 @@ final class Forwarder implements Backend.Listener {
     /** When each partition last replied. */
     private final long[] repliedNanos = new long[Long.SIZE];
 
-    private final LongHashSet newHolds = new LongHashSet();
+    private final AnswerRun noAnswers = new AnswerRun();
     private final RequestRun check = new RequestRun();
     private final Decoder view = new Decoder();
     private final Encoder out = new Encoder();
+    private long keptBytes;
     private long lastId;
     private long turnNanos;
     private long tellLeadersNanos = Long.MIN_VALUE;
+    private long reassureNanos = Long.MIN_VALUE;
     private long tellUnreadNanos = Long.MIN_VALUE;
 
     Forwarder(Backend backend, int partitions, Stopwatch stopwatch, long linksBytes) {
@@ -228,7 +295,6 @@ final class Forwarder implements Backend.Listener {
     Route open(Key key, Caller caller) {
         Route route = new Route(key, caller);
         routes.put(route.id, route);
-        routesByKey.computeIfAbsent(route.keyTag, _ -> new LinkedHashSet<>()).add(route);
         return route;
     }
 
@@ -247,7 +313,7 @@ final class Forwarder implements Backend.Listener {
     }
 
     /**
-     * Lets callers go on once their holds have run out and the links have drained, and tells some of new leaders. Returns whether any
+     * Lets callers go on as their holds and the links allow, and tells some of new leaders. Returns whether any
      * must still wait.
      */
     boolean resumeCallers(long nowNanos) {
@@ -255,78 +321,33 @@ final class Forwarder implements Backend.Listener {
         if (!untold.isEmpty() && nowNanos >= tellLeadersNanos) {
             tellSomeOfNewLeaders();
         }
-        if (!holds.isEmpty() || !newHolds.isEmpty()) {
-            tendHolds(nowNanos);
+        if (backlogged != 0 && unassured.isEmpty() && nowNanos >= reassureNanos) {
+            findUnassured();
+        }
+        for (int left = TOLD_AT_ONCE; left > 0 && !unassured.isEmpty(); left--) {
+            unassured.remove().reassure();
         }
         if (!unread.isEmpty() && nowNanos >= tellUnreadNanos) {
             tellUnreadNanos = nowNanos + Call.Unread.REPEAT_NANOS;
             unread.forEach(route -> route.tellCalled(new Call.Unread()));
         }
-        return resumePaused() || !holds.isEmpty() || !untold.isEmpty();
+        return paused.step(nowNanos) || !untold.isEmpty() || !unassured.isEmpty();
     }
 
-    private void tendHolds(long nowNanos) {
-        List<Route> affected = new ArrayList<>();
-        newHolds.forEachLong(hold -> {
-            if (holds.put(hold, nowNanos + KeyHold.LASTS_NANOS) == holds.missingValue()) {
-                addRoutesOf(hold, affected);
+    private void findUnassured() {
+        reassureNanos = turnNanos + REASSURING_GAP_NANOS;
+        reassuring = backlogged;
+        backlogged = 0;
+        for (Route route : routes.values()) {
+            if (!route.hasHeardAnswers && (route.awaited & reassuring) != 0) {
+                unassured.add(route);
             }
-        });
-        newHolds.clear();
-        int before = holds.size();
-        for (var each = holds.entrySet().iterator(); each.hasNext(); ) {
-            if (each.next().getValue() <= nowNanos) {
-                each.remove();
-            }
-        }
-        if (holds.size() < before) {
-            affected.addAll(heldRoutes);
-        }
-        affected.forEach(Route::onHoldsChanged);
-    }
-
-    private void addRoutesOf(long hold, List<Route> affected) {
-        for (int partition = 0; partition < partitions; partition++) {
-            long named = holdOf(hold, partition);
-            Set<Route> ofKey = routesByKey.getOrDefault(named, Set.of());
-            if (ofKey.size() <= FEW_ROUTES) {
-                affected.addAll(ofKey);
-            }
-            if (routes.containsKey(named)) {
-                affected.add(routes.get(named));
-            }
+            route.hasHeardAnswers = false;
         }
     }
 
-    private boolean resumePaused() {
-        if (paused.isEmpty()) {
-            return false;
-        }
-        long before = full;
-        for (long left = full; left != 0; left &= left - 1) {
-            if (backend.unsentBytes(Long.numberOfTrailingZeros(left)) <= pauseBytes / 2) {
-                full &= ~Long.lowestOneBit(left);
-            }
-        }
-        if (full == before) {
-            return true;
-        }
-        for (Route route :
-                paused.stream().filter(each -> (each.pausedBy & full) == 0).toList()) {
-            paused.remove(route);
-            route.pausedBy = 0;
-            route.applyPressure();
-        }
-        return !paused.isEmpty();
-    }
-
-    private static boolean has(long partitionSet, int partition) {
-        return (partitionSet >>> partition & 1) != 0;
-    }
-
-    /** A key's tag is a hash and a connection's number is small, so the top byte is free to tell the partitions apart. */
-    private static long holdOf(long keyTagOrConnection, int partition) {
-        return keyTagOrConnection ^ ((long) partition << 56);
+    private boolean hasRoomOnLink(int partition) {
+        return backend.unsentBytes(partition) <= pauseBytes / 2;
     }
 
     @Override
@@ -339,8 +360,10 @@ final class Forwarder implements Backend.Listener {
         Route route = routes.get(connection);
         if (connection == KeyHold.NO_CONNECTION) {
             long tag = KeyHold.readKeyTag(message);
-            if (!KeyHold.readIsClosing(message)) {
-                newHolds.add(holdOf(tag, partition));
+            long bytes = KeyHold.readBytes(message);
+            if (bytes != KeyHold.CLOSING) {
+                paused.onHold(partition, tag, bytes);
+                backlogged |= 1L << partition;
             } else if (routes.containsKey(tag)) {
                 routes.get(tag).caller.onCutOff();
             }
@@ -353,7 +376,7 @@ final class Forwarder implements Backend.Listener {
                 }
             });
         } else if (route != null) {
-            route.caller.onFunds(partition, message);
+            route.onReply(partition, message);
         }
     }
 

@@ -7,6 +7,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import kestrel.client.Client;
 import kestrel.client.ClientGroup;
@@ -15,6 +16,7 @@ import kestrel.client.Event;
 import kestrel.platform.Address;
 import kestrel.protocol.client.Accounts;
 import kestrel.protocol.client.ReportCursor;
+import kestrel.protocol.funds.KeyHold;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -284,14 +286,35 @@ class CrowdTest {
         rig.run(10);
         crowd.buy(1, 1);
         rig.run(10);
-        crowd.buy(1, 2);
+        LongStream.rangeClosed(2, 40).forEach(id -> crowd.buy(1, id));
         rig.run(2000);
         assertThat(rig.gateways[0].pausedConnections()).isOne();
         assertThat(crowd.rested.getFirst()).containsExactly(1L);
 
         rig.backends[0].heldKey = null;
+        rig.run(KeyHold.LASTS_NANOS / 1_000_000 + 30);
+        assertThat(crowd.rested.getFirst()).hasSize(40).isSorted();
+        assertThat(crowd.moves()).isZero();
+    }
+
+    @Test
+    void aCrowdsBacklogStaysWithItButForWhatFundsAllowsToThoseThatHaveWaitedLongest() {
+        Crowd crowd = onFirstGateway();
+        rig.backends[0].heldKey = FakeVenue.TRADER;
+        for (int account = 1; account <= SIZE; account++) {
+            rig.run(account % 100 == 1 ? 10 : 0);
+            for (long id = 1; id <= 40; id++) {
+                crowd.buy(account, id);
+            }
+        }
         rig.run(100);
-        assertThat(crowd.rested.getFirst()).containsExactly(1L, 2L);
+
+        rig.backends[0].grantedBytes = KeyHold.weight(0, 100 * 40);
+        rig.run(1000);
+
+        assertThat(crowd.answered).hasSizeBetween(100 * 40, 110 * 40).allMatch(account -> account <= 200);
+        rig.backends[0].heldKey = null;
+        rig.await(() -> crowd.answered.size() == SIZE * 40);
         assertThat(crowd.moves()).isZero();
     }
 

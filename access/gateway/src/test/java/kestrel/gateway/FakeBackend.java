@@ -61,6 +61,9 @@ final class FakeBackend implements Backend {
     @Nullable
     Key heldKey;
 
+    /** How much more of the held key it takes. */
+    long grantedBytes;
+
     List<Integer> holders = List.of(0, 1);
 
     int partitionsWithLeaders = FakeVenue.PARTITIONS;
@@ -81,7 +84,7 @@ final class FakeBackend implements Backend {
 
     void cutOff(long connection) {
         Encoder closing = new Encoder();
-        KeyHold.writeClosing(connection, closing);
+        KeyHold.write(connection, KeyHold.CLOSING, closing);
         Objects.requireNonNull(listener).onReply(0, new Decoder().wrap(closing));
     }
 
@@ -150,6 +153,9 @@ final class FakeBackend implements Backend {
         forwarded++;
         Decoder in = Decoder.of(message.toArray());
         new Envelope().read(in);
+        int length = in.remaining();
+        int requests = new RequestRun().checkMessage(new Decoder().wrap(in.array(), in.offset(), length));
+        grantedBytes = Math.max(0, grantedBytes - KeyHold.weight(length, requests));
         if (queueNanos > 0 && RequestRun.isNext(in)) {
             queued.add(new Queued(latestNanos + queueNanos, new Parcel(partition, new Encoder().raw(message))));
         } else {
@@ -202,7 +208,7 @@ final class FakeBackend implements Backend {
         }
         if (listener != null && heldKey != null) {
             Encoder hold = new Encoder();
-            KeyHold.write(Envelope.keyTagOf(heldKey), hold);
+            KeyHold.write(Envelope.keyTagOf(heldKey), grantedBytes, hold);
             for (int partition : holders) {
                 listener.onReply(partition, new Decoder().wrap(hold));
             }

@@ -10,6 +10,9 @@ public final class Label {
     private static final byte[] NO_BYTES = {};
     private static final long EACH_BYTE = 0x0101_0101_0101_0101L;
 
+    /** See {@link #writeAfter}. */
+    private static final int SAME_LENGTH = 0x80;
+
     /** Nothing may be read into it. */
     static final Label EMPTY = new Label();
 
@@ -91,6 +94,41 @@ public final class Label {
         return this;
     }
 
+    /** How many first characters it shares with the other text, its length unless that is the other's, and the characters that remain. */
+    void writeAfter(Label like, Encoder out) {
+        int most = Math.min(length, like.length);
+        int shared = 0;
+        for (long differences = 0; shared < most && differences == 0; ) {
+            differences = Bytes.getLong(bytes, shared) ^ Bytes.getLong(like.bytes, shared);
+            shared += Long.numberOfTrailingZeros(differences) / Byte.SIZE;
+        }
+        shared = Math.min(shared, most);
+        if (length == like.length) {
+            out.u8(shared | SAME_LENGTH);
+        } else {
+            out.u8(shared).u8(length);
+        }
+        out.raw(bytes, shared, length - shared);
+    }
+
+    /** Takes what {@link #writeAfter} wrote of a text that is not empty, and returns how many characters it does not share. */
+    @SuppressWarnings("ReferenceEquality") // A text may follow itself.
+    int readAfter(Label like, Decoder in) {
+        int first = in.u8();
+        int shared = first & ~SAME_LENGTH;
+        int count = first == shared ? in.u8() : like.length;
+        if (count == 0 || count > RequestOptions.MAX_LABEL_CHARS || shared > Math.min(count, like.length)) {
+            throw malformed();
+        }
+        int start = in.skip(count - shared);
+        byte[] text = room(count);
+        if (like != this) {
+            System.arraycopy(like.bytes, 0, text, 0, shared);
+        }
+        System.arraycopy(in.array(), start, text, shared, count - shared);
+        return count - shared;
+    }
+
     /** Passes over a label, checks it, and returns its length. */
     static int skip(Decoder in) {
         int count = in.count();
@@ -144,7 +182,7 @@ public final class Label {
         return (eight | (eight - EACH_BYTE * ' ') | (eight + EACH_BYTE)) & (EACH_BYTE << 7);
     }
 
-    private static MalformedException malformed() {
+    static MalformedException malformed() {
         return new MalformedException("a label is too long, or is not printable ASCII");
     }
 

@@ -4,6 +4,8 @@ import static kestrel.protocol.Bytes.putVarint;
 import static kestrel.protocol.Bytes.putWideVarint;
 import static kestrel.protocol.Encoder.zigzag;
 
+import org.jspecify.annotations.Nullable;
+
 /**
  * The bytes of a run of requests, each written as differences from the one before. Reset it where a run starts.
  *
@@ -42,6 +44,9 @@ public final class RequestCodec {
 
     private final boolean accepted;
 
+    /** Only a slice has requests in that form. */
+    private final @Nullable ShortNames shortNames;
+
     // Of the request before.
     long account;
     long clientOrderId;
@@ -51,18 +56,24 @@ public final class RequestCodec {
     /** Whether the request before had a label. The next is then likely to have hashed ids and flags, which are long numbers. */
     private boolean expectsWide;
 
-    private RequestCodec(boolean accepted) {
+    private RequestCodec(boolean accepted, @Nullable ShortNames shortNames) {
         this.accepted = accepted;
+        this.shortNames = shortNames;
     }
 
     /** For requests as clients send them. */
     public static RequestCodec forSent() {
-        return new RequestCodec(false);
+        return new RequestCodec(false, null);
     }
 
     /** For requests that funds has accepted, which also have a session and a lock. */
     public static RequestCodec forAccepted() {
-        return new RequestCodec(true);
+        return new RequestCodec(true, null);
+    }
+
+    /** As {@link #forAccepted}, but it writes {@link ShortNames} where they fit, and reads either form. */
+    static RequestCodec withShortNames() {
+        return new RequestCodec(true, new ShortNames());
     }
 
     public static boolean startsRequest(int firstByte) {
@@ -74,10 +85,14 @@ public final class RequestCodec {
         clientOrderId = 0;
         session = 0;
         number = 0;
+        if (shortNames != null) {
+            shortNames.reset();
+        }
     }
 
     public void write(Request request, Encoder out) {
-        boolean unusual = !request.isPlain() || request.action.ordinal() > Action.REPLACE.ordinal();
+        ShortNames names = !request.isPlain() && shortNames != null && ShortNames.fits(request) ? shortNames : null;
+        boolean unusual = names == null && (!request.isPlain() || request.action.ordinal() > Action.REPLACE.ordinal());
         Fields fields = unusual ? fieldsOf(request) : Fields.NONE;
         int at = out.reserve(MAX_USUAL_BYTES);
         byte[] bytes = out.array();
@@ -86,10 +101,9 @@ public final class RequestCodec {
                 | request.tif.ordinal() << TIF_SHIFT
                 | (request.market ? MARKET : 0);
         at = writeHead(kind, request.account, request.session, request.number, request.clientOrderId, bytes, at);
+        int pair = names == null ? request.pair : ShortNames.pairAndFlags(request);
         at = putWideVarint(
-                bytes,
-                at,
-                Integer.toUnsignedLong(request.pair) | (unusual ? flagsOf(request, fields) << Integer.SIZE : 0));
+                bytes, at, Integer.toUnsignedLong(pair) | (unusual ? flagsOf(request, fields) << Integer.SIZE : 0));
         if (request.action != Action.NEW) {
             at = putWideVarint(bytes, at, zigzag(request.clientOrderId - request.target));
         }
@@ -105,6 +119,8 @@ public final class RequestCodec {
         out.rewind(at);
         if (unusual) {
             writeUnusual(request, fields, out);
+        } else if (names != null) {
+            names.write(request, out);
         }
     }
 
@@ -153,7 +169,9 @@ public final class RequestCodec {
         request.quantity = priced ? in.varint() : 0;
         request.maxSpend = priced && request.market ? in.varint() : 0;
         request.locked = priced && accepted ? in.varint() : 0;
-        if (pairAndFlags >>> Integer.SIZE == 0) {
+        if (ShortNames.isShort(pairAndFlags) && shortNames != null) {
+            shortNames.read((int) pairAndFlags, in, request);
+        } else if (pairAndFlags >>> Integer.SIZE == 0) {
             request.flags = 0;
         } else {
             readUnusual(pairAndFlags >>> Integer.SIZE, in, request);

@@ -82,7 +82,8 @@ public final class ResultWriter {
     public void request(Request request, long pairSeq) {
         requestStart = out.size();
         boolean inStep = inStepAt != NOWHERE && nextStart == inStepAt;
-        if (inStep && request.isOnlyNamed()) {
+        // The slice may have one that is marked once as ShortNames, which clients do not read.
+        if (inStep && request.isOnlyNamed() && !request.once()) {
             out.raw(slice, nextStart, nextEnd - nextStart);
             codec.remember(request);
         } else {

@@ -17,7 +17,7 @@ public final class SliceReader {
     public final Request request = new Request();
     public final Transfer transfer = new Transfer();
 
-    private final RequestCodec codec = RequestCodec.forAccepted();
+    private final RequestCodec codec = RequestCodec.withShortNames();
     private final TransferCodec transfers = new TransferCodec();
     private Decoder in = new Decoder();
     private @Nullable Pair pair;

@@ -14,17 +14,24 @@ public final class SliceWriter {
     static final int LATE_BYTE = LaneRecord.RESUME.firstByte() | 5 << 5;
     static final int LATE_FOR_BYTE = LaneRecord.RESUME.firstByte() | 3 << 5;
 
-    private final RequestCodec codec = RequestCodec.forAccepted();
     private final TransferCodec transfers = new TransferCodec();
     private final Encoder out;
+    private RequestCodec codec;
 
+    /** Writes what every release reads. */
     public SliceWriter(Encoder out) {
+        this(out, Rulebook.BASE);
+    }
+
+    public SliceWriter(Encoder out, Rulebook active) {
         this.out = out;
+        codec = codecFor(active);
     }
 
     /** Says that these rules hold from here. It comes first in its slice. */
     public void beginRules(Rulebook rulebook) {
         output().u8(RULES_BYTE).varint(rulebook.version());
+        codec = codecFor(rulebook);
     }
 
     /** Says that a new partition's log goes on from the end of this entry. The slice holds nothing else. */
@@ -112,6 +119,10 @@ public final class SliceWriter {
 
     public void resume() {
         LaneRecord.RESUME.start(output());
+    }
+
+    private static RequestCodec codecFor(Rulebook rules) {
+        return rules.includes(Rulebook.V0_8) ? RequestCodec.withShortNames() : RequestCodec.forAccepted();
     }
 
     private Encoder output() {

@@ -64,7 +64,7 @@ public final class Recorder {
     public Recorder(FundsState state, LeaderContext context, OrderFinder finder) {
         this.finder = finder;
         this.state = state;
-        slices = new Slices(context, state.sideTasks);
+        slices = new Slices(context, state.sideTasks, state.rules);
         body = context.body();
         earlierReceipts = new ReceiptTableRecorder(state.receipts, body);
     }

@@ -5,6 +5,7 @@ import kestrel.protocol.Request;
 import kestrel.protocol.SliceWriter;
 import kestrel.state.LeaderContext;
 import kestrel.state.Lookahead;
+import kestrel.state.Rules;
 import kestrel.state.SideTasks;
 import org.jspecify.annotations.Nullable;
 
@@ -15,6 +16,7 @@ import org.jspecify.annotations.Nullable;
 public final class Slices {
     private final SideTasks tasks;
     private final LeaderContext context;
+    private final Rules rules;
     private SliceWriter[] writers = {};
     private @Nullable Deferred deferred;
 
@@ -70,7 +72,8 @@ public final class Slices {
         }
     }
 
-    Slices(LeaderContext context, SideTasks tasks) {
+    Slices(LeaderContext context, SideTasks tasks, Rules rules) {
+        this.rules = rules;
         this.context = context;
         this.tasks = tasks;
     }
@@ -109,7 +112,7 @@ public final class Slices {
         int known = writers.length;
         writers = Arrays.copyOf(writers, count);
         for (int lane = known; lane < count; lane++) {
-            writers[lane] = new SliceWriter(context.slice(lane));
+            writers[lane] = new SliceWriter(context.slice(lane), rules.active());
         }
     }
 }

@@ -56,6 +56,9 @@ public final class RequestCodec {
     /** Whether the request before had a label. The next is then likely to have hashed ids and flags, which are long numbers. */
     private boolean expectsWide;
 
+    /** Since the reset. A run of plain requests need not wait for {@link #shortNames} to come into the processor's cache. */
+    private boolean hasHadNames;
+
     private RequestCodec(boolean accepted, @Nullable ShortNames shortNames) {
         this.accepted = accepted;
         this.shortNames = shortNames;
@@ -85,9 +88,10 @@ public final class RequestCodec {
         clientOrderId = 0;
         session = 0;
         number = 0;
-        if (shortNames != null) {
+        if (hasHadNames && shortNames != null) {
             shortNames.reset();
         }
+        hasHadNames = false;
     }
 
     public void write(Request request, Encoder out) {
@@ -120,6 +124,7 @@ public final class RequestCodec {
         if (unusual) {
             writeUnusual(request, fields, out);
         } else if (names != null) {
+            hasHadNames = true;
             names.write(request, out);
         }
     }
@@ -170,6 +175,7 @@ public final class RequestCodec {
         request.maxSpend = priced && request.market ? in.varint() : 0;
         request.locked = priced && accepted ? in.varint() : 0;
         if (ShortNames.isShort(pairAndFlags) && shortNames != null) {
+            hasHadNames = true;
             shortNames.read((int) pairAndFlags, in, request);
         } else if (pairAndFlags >>> Integer.SIZE == 0) {
             request.flags = 0;

@@ -66,6 +66,11 @@ final class Tail {
     private final int[] unlinkedBuckets = new int[MOST_UNLINKED];
     private final long[] links = new long[MOST_UNLINKED];
     private int unlinkedCount;
+
+    // Of the search that is under way: its logs, and by log the position that it looks for.
+    private final int[] searched;
+    private final long[] sought;
+
     private final int bucketBits;
     private final ArrayDeque<Mark> marks = new ArrayDeque<>();
     private final Decoder payload = new Decoder();
@@ -79,6 +84,8 @@ final class Tail {
         int buckets = Integer.highestOneBit(Math.clamp(capacityBytes / BYTES_PER_BUCKET, 1, MOST_BUCKETS));
         bucketBits = Integer.numberOfTrailingZeros(buckets);
         heads = new long[buckets + 1];
+        searched = new int[logs];
+        sought = new long[logs];
         directories = new LongRing[logs];
         Arrays.setAll(directories, _ -> new LongRing(DIRECTORY_PAGE_LONGS));
         // Zero is then no entry's index, and ends a chain.
@@ -160,23 +167,32 @@ final class Tail {
      * steps together, and the misses overlap.
      */
     void entriesAfter(BitSet logs, Subscription reader, long[] entries) {
-        ReportCursor cursor = reader.cursor;
         long most = 0;
+        int count = 0;
         for (int log = logs.nextSetBit(0); log >= 0; log = logs.nextSetBit(log + 1)) {
+            searched[count++] = log;
+            sought[log] = reader.cursor.position(log);
             entries[log] = directories[log].first();
             most = Math.max(most, directories[log].end() - directories[log].first());
         }
         // Each ends at its last row that is not beyond the cursor.
         for (long step = Long.highestOneBit(most); step > 1; step >>= 1) {
-            for (int log = logs.nextSetBit(0); log >= 0; log = logs.nextSetBit(log + 1)) {
-                long row = entries[log] + step;
-                if (row < directories[log].end()) {
-                    entries[log] += step & ~((cursor.position(log) - directories[log].get(row)) >> (Long.SIZE - 1));
-                }
-            }
+            narrow(count, step, entries);
         }
-        for (int log = logs.nextSetBit(0); log >= 0; log = logs.nextSetBit(log + 1)) {
-            entries[log] = entryAt(log, reader, entries[log]);
+        for (int i = 0; i < count; i++) {
+            entries[searched[i]] = entryAt(searched[i], reader, entries[searched[i]]);
+        }
+    }
+
+    /** A method of its own is called often enough to be optimised before a crowd comes, or in its first milliseconds. */
+    private void narrow(int count, long step, long[] rows) {
+        for (int i = 0; i < count; i++) {
+            int log = searched[i];
+            LongRing directory = directories[log];
+            long row = rows[log] + step;
+            if (row < directory.end()) {
+                rows[log] += step & ~((sought[log] - directory.get(row)) >> (Long.SIZE - 1));
+            }
         }
     }
 

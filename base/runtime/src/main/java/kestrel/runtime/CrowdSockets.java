@@ -14,7 +14,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The sockets that a loop leaves to {@link SocketThread}s, and the pace at which it takes on new ones. */
 final class CrowdSockets {
-    static final int THREADS = Math.clamp(Runtime.getRuntime().availableProcessors() / 5, 1, 6);
+    /** When a neighbour is lost they make its crowd's TLS handshakes, which cost several times what the loop spends on an arrival. */
+    static final int THREADS = Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 6);
 
     /** Beyond so many that wait here, the kernel's queue takes the rest. */
     static final int MOST_WAITING = 16_384;

@@ -44,6 +44,9 @@ final class Session implements SessionContext, Inbound.Listener {
     /** Requests leave for funds between turns, so the start of a burst is on its way while the rest is parsed. */
     private static final int MESSAGES_PER_TURN = 48;
 
+    /** While durable reports wait to be sent. Their reports fit in one write, so a saturated thread's backlog stays unread, and not unsent. */
+    private static final int MESSAGES_BESIDE_REPORTS = 8;
+
     private static final String TOO_SLOW = "too_slow: too many messages are unread, or a TestRequest is unanswered";
     static final String SHORT_OF_MEMORY = "overloaded: the gateway is short of memory for unconfirmed messages";
     private static final String STOPPING = "not_ready: the gateway is stopping; log on to another";
@@ -490,7 +493,8 @@ final class Session implements SessionContext, Inbound.Listener {
         open.venue.writeAhead.release();
         long position = open.outbound.position();
         boolean more = connection.socket.isOpen() && resetting == null && open.outbound.pump(nanos() + sliceNanos / 2);
-        more |= stage == Stage.OPEN ? connection.read(MESSAGES_PER_TURN, nanos() + sliceNanos / 2) : connection.read();
+        int messages = more ? MESSAGES_BESIDE_REPORTS : MESSAGES_PER_TURN;
+        more |= stage == Stage.OPEN ? connection.read(messages, nanos() + sliceNanos / 2) : connection.read();
         if (!connection.socket.isOpen()) {
             store.delivery.onEnded(open.outbound.nextSeq());
         }

@@ -8,6 +8,7 @@ import java.lang.reflect.Proxy;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.List;
+import java.util.stream.IntStream;
 import kestrel.apis.FairTurns;
 import kestrel.fix.ApiThread;
 import kestrel.fix.Connection;
@@ -17,7 +18,7 @@ import org.junit.jupiter.api.Test;
 
 /** A session with a backlog takes no more of its thread than the slices that it is given. */
 class FixTurnsTest extends FixScene {
-    private static final int BACKLOG = 500;
+    private static final int BACKLOG = 600;
     private static final long ACCOUNT = 20;
 
     private final FixGateway api = requireNonNull(apis.get(gateway(0).name()));
@@ -51,6 +52,18 @@ class FixTurnsTest extends FixScene {
     void aSliceWhoseTimeIsOverTakesOneMessage() {
         giveSlices(3, 0);
         assertThat(labelsOf(ACCOUNT)).hasSize(3);
+    }
+
+    @Test
+    void whileReportsWaitToBeSentLittleIsRead() {
+        long longNanos = Duration.ofSeconds(1).toNanos();
+        run(100);
+        gateway(0).host.post(() -> IntStream.range(0, 8).forEach(_ -> waiting.element().runFor(longNanos)));
+        // These store the orders, and then their reports.
+        giveSlices(2, longNanos);
+        int before = labelsOf(ACCOUNT).size();
+        giveSlices(1, longNanos);
+        assertThat(labelsOf(ACCOUNT)).hasSize(before + 8);
     }
 
     @Test

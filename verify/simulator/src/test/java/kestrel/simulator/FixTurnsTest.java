@@ -74,7 +74,7 @@ class FixTurnsTest extends FixScene {
         send(logon());
         giveSlices(4, 0);
         assertThat(next.written).isEmpty();
-        giveSlices(40, 0);
+        giveSlices(10, Duration.ofSeconds(1).toNanos());
         assertThat(next.written).contains("\00135=A\1");
     }
 

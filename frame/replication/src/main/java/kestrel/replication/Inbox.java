@@ -13,16 +13,15 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Gateways' messages that a leader has read and not yet decided. They go oldest first, until there is a backlog. Those that come
- * behind one go through a {@link FairQueue}, and the gateways stop reading a key that has its share of that. So overload makes
- * the heavy sender wait, and refuses nobody.
+ * behind one go through a {@link FairQueue}, and the gateways hold each key to its part of that ({@link KeyShares}).
+ * So overload makes the heavy sender wait, and refuses nobody.
  */
 final class Inbox {
     private static final int PAGE_BYTES = 64 * 1024;
-    /** More than a client's default window holds. */
-    static final long KEY_SHARE_BYTES = 2 << 20;
+    /** Under a log quota, the queue hardly moves, and its shares are of bytes and not of time. */
+    private static final long QUOTA_SHARE_BYTES = 16 << 10;
 
-    private static final long LEAST_SHARE_BYTES = 16 << 10;
-    /** The shares shrink as the queue approaches this. */
+    /** Holds keep the queue well below this, unless a crowd's first messages come together. */
     static final long MAX_BYTES = 32 << 20;
 
     /** Enough for a connection to attach, cancel and renew its timers, however much its key has waiting. */
@@ -44,6 +43,7 @@ final class Inbox {
 
     private final Envelope sender = new Envelope();
     private final MessageCosts costs = new MessageCosts();
+    private final KeyShares shares = new KeyShares(behind);
     private final long backlogBytes;
     private long lastSerial;
     private long takenUpTo;
@@ -160,20 +160,22 @@ final class Inbox {
      * Call it every turn, and by the time that it returns. It names whom the gateways must hold, as often as that has to be
      * repeated. Under a log quota a queue hardly moves, and a key that was held could not cancel, so its connections are held first.
      */
-    long tend(long nowNanos, LongConsumer holdKey, LongConsumer holdConnection) {
-        longSinceNanos = bytes() > FLOOD_BYTES ? Math.min(longSinceNanos, nowNanos) : Long.MAX_VALUE;
+    long tend(long nowNanos, KeyShares.Grants holdKey, LongConsumer holdConnection) {
+        shares.measure(nowNanos);
+        boolean isLong = bytes() > Math.min(FLOOD_BYTES, shares.roomBytes() / 2);
+        longSinceNanos = isLong ? Math.min(longSinceNanos, nowNanos) : Long.MAX_VALUE;
         flooded = nowNanos - FLOOD_NANOS >= longSinceNanos;
-        if (behind.bytes() <= (isUnderQuota ? FLOOD_BYTES : KEY_SHARE_BYTES)) {
+        if (isUnderQuota ? behind.bytes() <= FLOOD_BYTES : !shares.isRationing()) {
             return Agent.IDLE;
         }
         if (nowNanos >= holdAtNanos) {
             holdAtNanos = nowNanos + KeyHold.REPEAT_NANOS;
-            long share = isUnderQuota
-                    ? MAX_BYTES * 3 / 4 - behind.bytes()
-                    : Math.min((MAX_BYTES / 2 - behind.bytes()) / 4, KEY_SHARE_BYTES);
-            behind.forEachKeyOver(Math.max(LEAST_SHARE_BYTES, share), holdKey);
             if (isUnderQuota) {
-                behind.forEachConnectionOver(LEAST_SHARE_BYTES, holdConnection);
+                long share = Math.max(QUOTA_SHARE_BYTES, MAX_BYTES * 3 / 4 - behind.bytes());
+                behind.forEachKeyOver(share, key -> holdKey.grant(key, 0));
+                behind.forEachConnectionOver(QUOTA_SHARE_BYTES, holdConnection);
+            } else {
+                shares.ration(nowNanos, holdKey);
             }
         }
         return holdAtNanos;
@@ -243,6 +245,7 @@ final class Inbox {
         origin = next.origin;
         takenCost = next.cost;
         cost -= takenCost;
+        shares.onTaken(next.weight);
         takenOutOfTurn.add(next.serial);
         while (takenOutOfTurn.remove(takenUpTo + 1)) {
             takenUpTo++;

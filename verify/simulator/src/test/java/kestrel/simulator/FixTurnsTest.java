@@ -58,7 +58,9 @@ class FixTurnsTest extends FixScene {
     void whileReportsWaitToBeSentLittleIsRead() {
         long longNanos = Duration.ofSeconds(1).toNanos();
         run(100);
-        gateway(0).host.post(() -> IntStream.range(0, 8).forEach(_ -> waiting.element().runFor(longNanos)));
+        gateway(0)
+                .host
+                .post(() -> IntStream.range(0, 8).forEach(_ -> waiting.element().runFor(longNanos)));
         // These store the orders, and then their reports.
         giveSlices(2, longNanos);
         int before = labelsOf(ACCOUNT).size();

@@ -90,6 +90,14 @@ A first version with three longer loops gave only 0.87. A follower takes 1.4 tim
 
 6,493 resends were rejected as `not_received`, which is what a WebSocket's resend gets if its first copy was lost. That probably explains the rejections of the earlier run on separate machines too.
 
+## On separate machines
+
+At `1b1ce2246`, which also has the end of the clients' resends and cheaper named requests in funds, so no gain can be credited to one change. It lacks `RangeDirectory`. Each is one checked run.
+
+- **100,000 connections carried 300,000 a second,** at 25 / 80 ms in a calm second. After a gateway's kill all were back in 2.2 s. The p99 is over three times that of a few connections, where the aim is twice.
+  In a run that had a backlog, the leader's deciding thread was 74% busy, a gateway's loop 58%, and its tunnel's one thread 77%.
+- **With all APIs, two gateways of four cores are still full before any fault,** and still have 95,000 segments a second. Nearly all come from ten senders' small writes, which no rest of the gateway's threads can gather. So pacing showed no gain there.
+
 ## Left alone
 
 | | Would save, estimated from the profiles |

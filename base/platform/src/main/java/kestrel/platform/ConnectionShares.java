@@ -13,6 +13,11 @@ public final class ConnectionShares {
     private final LongSupplier freeFiles;
     private int free;
 
+    /** Release 0.7.0 calls this, when the simulator runs it on this release's platform. */
+    public ConnectionShares(int connections) {
+        this(connections, () -> Integer.MAX_VALUE);
+    }
+
     /** See {@link MemoryBudget#filesForKeys}. */
     public ConnectionShares(int connections, LongSupplier freeFiles) {
         this.freeFiles = freeFiles;

@@ -14,6 +14,9 @@ final class Ladder {
     /** By side, what the last quote needed, whether or not all its levels stood. */
     final long[] lastNeed = new long[Side.values().length];
 
+    /** The same as a timer took the ladder, until the next quote. Funds may have been away then, and have decided that quote before. */
+    final long[] needAtTimer = new long[Side.values().length];
+
     /** Of the last quote that placed levels. */
     final Book.Origin origin = new Book.Origin();
 

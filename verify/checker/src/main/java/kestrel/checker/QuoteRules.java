@@ -88,6 +88,9 @@ final class QuoteRules {
             violation(Promise.REMOVAL_HAS_CAUSE, removal, "has no timer or later mass cancel behind it");
         }
         requireNotPulledBefore(removal, ladder);
+        if (removal.cause == Removal.TIMER) {
+            System.arraycopy(ladder.lastNeed, 0, ladder.needAtTimer, 0, ladder.lastNeed.length);
+        }
         // Funds hears of a listing's end only from matching.
         if (removal.cause != Removal.PAIR_ENDED) {
             Arrays.fill(ladder.lastNeed, 0);
@@ -162,6 +165,11 @@ final class QuoteRules {
     /** Only the increase is locked. Funds may not yet know what has left the last quote's ladder, and then locks less. */
     private void judgeLock(Request request, QuoteOutcome outcome, Side side, long held, long added) {
         long[] lastNeed = ladders.of(request.account).lastNeed;
+        long[] needAtTimer = ladders.of(request.account).needAtTimer;
+        if (outcome == QuoteOutcome.LATE || outcome == QuoteOutcome.STALE_OR_LATE) {
+            lastNeed[side.ordinal()] = Math.max(lastNeed[side.ordinal()], needAtTimer[side.ordinal()]);
+        }
+        needAtTimer[side.ordinal()] = 0;
         boolean places = outcome == QuoteOutcome.APPLIED
                 || outcome == QuoteOutcome.LATE
                 || outcome == QuoteOutcome.PAIR_ENDED

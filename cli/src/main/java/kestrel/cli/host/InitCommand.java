@@ -48,6 +48,13 @@ public final class InitCommand implements Runnable {
     @Nullable
     Long rate;
 
+    @Option(
+            names = "--door-rate",
+            split = ",",
+            paramLabel = "DOOR=R",
+            description = "With --rate: the parts of it that come through fix, websocket or http. Default: all is binary.")
+    Map<Sizing.TextApi, Long> doorRates = new LinkedHashMap<>();
+
     @Option(names = "--host-cores", paramLabel = "N", description = "With --rate: the cores of each host. Default: 4.")
     @Nullable
     Integer hostCores;
@@ -86,9 +93,9 @@ public final class InitCommand implements Runnable {
             plan.basePort = BASE_PORT_FOR_HOSTS;
         }
         if (rate != null) {
-            options.size(plan, new Sizing(rate, hostCores == null ? Sizing.CORES_PER_PROCESS : hostCores));
-        } else if (hostCores != null) {
-            throw new CommandException("--host-cores goes with --rate");
+            options.size(plan, new Sizing(rate, doorRates, hostCores == null ? Sizing.CORES_PER_PROCESS : hostCores));
+        } else if (hostCores != null || !doorRates.isEmpty()) {
+            throw new CommandException((hostCores != null ? "--host-cores" : "--door-rate") + " goes with --rate");
         }
         ClusterFolder folder = ClusterFolder.create(dir.path, plan, options.listing(plan));
         for (ProcessSpec member : folder.members()) {

@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import kestrel.cluster.Sizing.TextApi;
 import kestrel.pipeline.spec.ProcessSpec;
 import kestrel.pipeline.spec.Role;
 import kestrel.pipeline.spec.Setting;
@@ -62,6 +63,32 @@ class SizingTest {
 
         assertThat(List.of(sizing.partitions(), plan.gateways, plan.matching)).containsExactly(4, 8, 6);
         assertThat(sizing.tune(Tuning.DEFAULT, 40).overrides()).isEqualTo(Map.of(Setting.CACHE_BYTES, 32L << 20));
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "300000, 0, 0, 0, 1, 2",
+        "300000, 58000, 58000, 12000, 1, 3",
+        "300000, 300000, 0, 0, 1, 5",
+        "300000, 0, 300000, 0, 1, 3",
+        "600000, 600000, 0, 0, 2, 10"
+    })
+    void textApisTakeMoreGatewaysAndPartitionsButNoMoreMatching(
+            long rate, long fix, long webSocket, long http, int partitions, int gateways) {
+        Sizing sizing = new Sizing(rate, Map.of(TextApi.FIX, fix, TextApi.WEBSOCKET, webSocket, TextApi.HTTP, http), 4);
+        ClusterPlan plan = plan(10, 10, 10);
+
+        sizing.fit(plan, sizing.partitions());
+
+        assertThat(List.of(sizing.partitions(), plan.gateways, plan.matching)).containsExactly(partitions, gateways, 3);
+    }
+
+    @Test
+    void elevenHostsAreRefusedForThePeakThroughFix() {
+        assertThatThrownBy(() -> new Sizing(300_000, Map.of(TextApi.FIX, 300_000L), 4).fit(plan(4, 4, 3), 1))
+                .hasMessageContaining("take 14 processes");
+        assertThatThrownBy(() -> new Sizing(300_000, Map.of(TextApi.FIX, 200_000L, TextApi.HTTP, 100_001L), 4))
+                .hasMessageContaining("parts of the whole rate");
     }
 
     @ParameterizedTest

@@ -52,7 +52,8 @@ public final class InitCommand implements Runnable {
             names = "--door-rate",
             split = ",",
             paramLabel = "DOOR=R",
-            description = "With --rate: the parts of it that come through fix, websocket or http. Default: all is binary.")
+            description =
+                    "With --rate: the parts of it that come through fix, websocket or http. Default: all is binary.")
     Map<Sizing.TextApi, Long> doorRates = new LinkedHashMap<>();
 
     @Option(names = "--host-cores", paramLabel = "N", description = "With --rate: the cores of each host. Default: 4.")

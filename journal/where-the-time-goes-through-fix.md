@@ -61,3 +61,23 @@ The threads under the text APIs, in % of a core:
 - The optimising compiler ran without a pause for the first 25 to 45 s, since the warm-up had left the FIX path cold. It used to have an idle core for that.
 - A request cost 15 µs on three threads, where it was 10 on one, and the machine had 0.3 cores idle.
 - At 215,000 a second the decider ran for 73% of the time, and waited for a core for another 11.
+
+## After the first gains
+
+At `1b1ce2246`, on other machines. It has a shorter way for FIX's usual requests, paced API threads, a cheaper decider, and clients that resend nothing over a live connection.
+
+| | Seed | Answered a second | p50 / p99 | |
+|---|---|---|---|---|
+| FIX | 170399316 | 160,000 for 20 s, and then 245,000 | Seconds | Both gateways were full. A request cost their FIX threads 12.5 µs, and the decider 2.5. The compiler still took over half a core, for 25 s on one and a minute on the other |
+| All APIs, and a gateway's loss | 182828183 | 95,000 to 160,000 after the loss | Seconds | **It fell over before the fault,** on a gateway that lost a core to neighbours. The survivor's loop, which all its six API threads need, waited for a core 70% of the time |
+| The same from two senders, ended before its closing checks | 238451781 | 291,000 after the loss | 33 / 1,739 | Longest gap 186 |
+| 100,000 connections, with a gateway's kill | 979165301 | All | 27 / 570 | All were back in 2.2 s, and the backlog had gone after 2.6 |
+| The same, with a profiler started on the leader | 563515330 | All, in the end | 477 / 14,967 | It fell 1.6 million requests behind, and then answered up to 460,000 a second. 0.7.0 never recovered from that |
+
+**Packets decide as much as requests.** Two senders, which is `bench`'s default on one host, are 95% busy here, so each write carries more. A gateway then took 40,000 segments a second and not 85,000, and had over a core idle where it had under half.
+Ten senders write each request when it is due, as ten firms would. They are the harder test, and the one in which the generator is not the limit, so they are the default of this page. The counts of segments include the tunnel's own.
+
+In the collapse, a gateway called itself degraded because its own threads had taken its processors, and the leader handed over because its links to the full gateways were slow.
+
+One API alone filled the two gateways at 435,000 a second through WebSocket (356238471), where the decider was 77% busy, and at 70,000 through HTTP (717925541). Both runs were ended before their closing checks.
+`init --rate` allows a gateway 70 to 80% of those rates and of FIX's.

@@ -74,7 +74,7 @@ At `1b1ce2246`, on other machines. It has a shorter way for FIX's usual requests
 | 100,000 connections, with a gateway's kill | 979165301 | All | 27 / 570 | All were back in 2.2 s, and the backlog had gone after 2.6 |
 | The same, with a profiler started on the leader | 563515330 | All, in the end | 477 / 14,967 | It fell 1.6 million requests behind, and then answered up to 460,000 a second. 0.7.0 never recovered from that |
 
-**Packets decide as much as requests.** Two senders, which is `bench`'s default on one host, are 95% busy here, so each write carries more. A gateway then took 40,000 segments a second and not 85,000, and had over a core idle where it had under half.
+**Packets decide as much as requests.** Two senders, which is `bench`'s default on one host, are 95% busy here, so each write carries more. A gateway then took 40,000 segments a second and not 85,000, and had 1.0 to 1.5 cores idle where it had 0.2 to 0.6.
 Ten senders write each request when it is due, as ten firms would. They are the harder test, and the one in which the generator is not the limit, so they are the default of this page. The counts of segments include the tunnel's own.
 
 In the collapse, a gateway called itself degraded because its own threads had taken its processors, and the leader handed over because its links to the full gateways were slow.

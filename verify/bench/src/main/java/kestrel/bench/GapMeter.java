@@ -21,9 +21,16 @@ public final class GapMeter {
 
     /** A request got its first matching event. */
     public void result(int pair, long nowNanos) {
-        ended(nowNanos - sinceNanos[pair]);
-        sinceNanos[pair] = nowNanos;
+        untimedResult(pair, nowNanos);
         waiting[pair]--;
+    }
+
+    /** The same for a request that was not {@link #sent}, such as one of the warm-up. The pair is being served all the same. */
+    public void untimedResult(int pair, long nowNanos) {
+        if (waiting[pair] > 0) {
+            ended(nowNanos - sinceNanos[pair]);
+        }
+        sinceNanos[pair] = nowNanos;
     }
 
     /** A request will get no result, as when it is rejected. That ends the gap only if nothing else waits. */

@@ -52,4 +52,15 @@ class SummaryTest {
         gaps.result(0, 1040);
         assertThat(gaps.longestNanos(5000)).isEqualTo(40);
     }
+
+    @Test
+    void resultsOfTheWarmUpsBacklogEndAGap() {
+        GapMeter gaps = new GapMeter(1);
+        gaps.untimedResult(0, 50);
+        gaps.sent(0, 100);
+        gaps.untimedResult(0, 130);
+        gaps.untimedResult(0, 150);
+        gaps.result(0, 160);
+        assertThat(gaps.longestNanos(5000)).isEqualTo(30);
+    }
 }

@@ -110,6 +110,8 @@ final class Meter {
                 byApi.get(api).record(nowNanos - Flight.intendedNanos(flight));
             }
             gaps.result(pair, nowNanos);
+        } else if (!Flight.is(flight, Flight.CHORE)) {
+            gaps.untimedResult(pair, nowNanos);
         }
     }
 

@@ -115,8 +115,7 @@ public final class Settings {
         }
         long peak = Math.max(rate, peakRate);
         int wanted = peak <= 50_000 ? 1 : peak <= 600_000 ? 2 : peak <= 2_500_000 ? 5 : 10;
-        // A message in text costs its sender some five times as much, and two threads would be the tail.
-        wanted = (api == ApiKind.FIX || api == ApiKind.WEBSOCKET) && peak > 120_000 ? Math.max(wanted, 5) : wanted;
+        wanted = isText() && peak > 300_000 ? Math.max(wanted, 5) : wanted;
         // Nearly every message to or from a crowd costs a system call.
         wanted = (workload == Workload.MANY_CONNECTIONS || connections >= MANY_CONNECTIONS / 10) && wanted == 2
                 ? 5
@@ -128,7 +127,13 @@ public final class Settings {
         int usual = workload == Workload.MANY_CONNECTIONS
                 ? MANY_CONNECTIONS
                 : Math.max(2, api.each().size()) * threadCount();
-        return connections != 0 ? connections : usual;
+        // A session for each market maker, so that a gateway can spread them over its threads.
+        boolean isBusyText = isText() && Math.max(rate, peakRate) > 120_000;
+        return connections != 0 ? connections : isBusyText ? Math.max(usual, Population.MAKERS) : usual;
+    }
+
+    private boolean isText() {
+        return api == ApiKind.FIX || api == ApiKind.WEBSOCKET;
     }
 
     /** Generous, since a checker that falls far behind stops the senders, and idle threads cost little. */

@@ -232,6 +232,9 @@ final class Dialer {
             if (nowNanos >= Math.max(dialNanos, notBeforeNanos)) {
                 dialNext(nowNanos);
             }
+            if (waiting && current == null) {
+                List.copyOf(candidates).forEach(Line::hurry);
+            }
             due = Math.min(due, Math.max(dialNanos, notBeforeNanos));
         } else if (current.index != affinity.home() && candidates.isEmpty()) {
             if (failback.tryNow(nowNanos)) {
@@ -362,6 +365,7 @@ final class Dialer {
 
         private boolean isLoggingOn;
         private boolean isHungUp;
+        private boolean isHurried;
         long startNanos;
         /** As a candidate, it is not meant to take the session unless the gateway in use is in trouble. */
         boolean isForStandby;
@@ -396,7 +400,18 @@ final class Dialer {
             view.dialInTurn(() -> connect(isForTrouble));
         }
 
+        void hurry() {
+            if (connection == null && !isHurried) {
+                isHurried = true;
+                view.dialSooner(() -> connect(false));
+            }
+        }
+
         private boolean connect(boolean isForTrouble) {
+            if (connection != null) {
+                // It was hurried, and this is its other place in the queues.
+                return false;
+            }
             if (isForTrouble && current != null && current.trouble() == 0) {
                 hangUp();
             }

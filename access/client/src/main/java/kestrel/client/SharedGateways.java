@@ -36,6 +36,7 @@ final class SharedGateways {
         Dedicated dedicated;
 
         private final ArrayDeque<BooleanSupplier> queue = new ArrayDeque<>(0);
+        private final ArrayDeque<BooleanSupplier> hurried = new ArrayDeque<>(0);
         private int logons;
 
         /** Wakes each client whose session it carries. */
@@ -79,14 +80,20 @@ final class SharedGateways {
             dialQueued();
         }
 
+        /** The same for a client that waits for an answer, which goes ahead of those that do not. */
+        void dialSooner(BooleanSupplier dial) {
+            hurried.add(dial);
+            dialQueued();
+        }
+
         void endLogon() {
             logons--;
             dialQueued();
         }
 
         private void dialQueued() {
-            while (logons < MOST_LOGONS && !queue.isEmpty()) {
-                if (queue.removeFirst().getAsBoolean()) {
+            while (logons < MOST_LOGONS && !(hurried.isEmpty() && queue.isEmpty())) {
+                if ((hurried.isEmpty() ? queue : hurried).removeFirst().getAsBoolean()) {
                     logons++;
                 }
             }

@@ -29,6 +29,9 @@ public final class Connection {
 
     static final long TICK_NANOS = 100_000_000;
 
+    /** In a slice whose time is over, as it is when the thread has lost its core. Fewer would not pay for the slice's block and write. */
+    private static final int LEAST_MESSAGES = 8;
+
     private static final int MAX_WAITING_BYTES = 128 << 10;
     private static final long NEVER = Long.MAX_VALUE;
     private static final String BAD_KEY = "bad_key: Username (553) must be a key's id, and Password (554) its secret";
@@ -97,18 +100,21 @@ public final class Connection {
 
     /**
      * Hands on whole messages for as long as they are wanted, and stops reading while too many wait. Returns whether it
-     * stopped at the limit or at that time, which it looks at only after a message or a run of usual ones.
+     * stopped at the limit or at that time.
      */
     boolean read(int limit, long untilNanos) {
         int left = limit;
         UsualRun run = wire.usualRun();
         run.clear();
         try {
-            for (; left > 0 && !deaf && (session == null || session.isListening()); left--) {
+            for (int taken = 0; left > 0 && !deaf && (session == null || session.isListening()); left--, taken++) {
+                left = run.hasNext() ? left : inTime(left, taken, untilNanos);
+                if (left == 0) {
+                    break;
+                }
                 ByteBuffer frame = session == null ? null : session.nextInOrder();
-                if (frame == null && session != null && takeUsual(session, run, left, untilNanos)) {
+                if (frame == null && session != null && takeUsual(session, run, left)) {
                     deadlineNanos = NEVER;
-                    left = run.hasNext() || thread.platform().nanos() < untilNanos ? left : 1;
                     continue;
                 }
                 frame = frame == null ? framer.next() : frame;
@@ -123,7 +129,6 @@ public final class Connection {
                 }
                 deadlineNanos = NEVER;
                 onFrame(frame);
-                left = thread.platform().nanos() < untilNanos ? left : 1;
             }
             left = readAhead(left);
         } catch (Oversized e) {
@@ -201,11 +206,15 @@ public final class Connection {
         return left;
     }
 
+    /** How many more messages may be taken. */
+    private int inTime(int left, int taken, long untilNanos) {
+        return thread.platform().nanos() < untilNanos ? left : Math.clamp(LEAST_MESSAGES - taken, 0, left);
+    }
+
     /** Returns false if the framer's next message, if any, must take the general way. */
-    private boolean takeUsual(Session open, UsualRun run, int most, long untilNanos) {
+    private boolean takeUsual(Session open, UsualRun run, int most) {
         if (!run.hasNext()) {
-            if (framer.waitingBytes() == 0
-                    || !run.fill(framer, shapes, thread.platform().nanos() < untilNanos ? most : 1)) {
+            if (framer.waitingBytes() == 0 || !run.fill(framer, shapes, most)) {
                 return false;
             }
             open.prepare(run);

@@ -28,6 +28,18 @@ class EndedGatewayTest {
     }
 
     @Test
+    void aClientThatBeginsToWaitPassesThoseThatAreQueuedToLogOn() {
+        rig.run(4000);
+        rig.gatewayHost(1).pause(Duration.ofMillis(60));
+        rig.gatewayHost(0).kill();
+        rig.run(40);
+        IntStream.rangeClosed(1, 50).forEach(account -> crowd.buy(account, 1));
+        rig.await(() -> crowd.answered.size() == 50);
+
+        assertThat(crowd.moves()).isLessThan(SIZE * 9 / 10);
+    }
+
+    @Test
     void onceItIsBackItsClientsStayWithIt() {
         rig.gatewayHost(0).kill();
         rig.run(4000);

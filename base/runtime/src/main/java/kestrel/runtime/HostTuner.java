@@ -15,6 +15,7 @@ public final class HostTuner {
     private static final long SLICE_NANOS = 300_000;
 
     private final Queue<PinnableThread> newcomers = new ConcurrentLinkedQueue<>();
+    private final Queue<Integer> subordinates = new ConcurrentLinkedQueue<>();
     private final @Nullable Runnable tables;
     private final boolean keepsCores;
 
@@ -56,6 +57,18 @@ public final class HostTuner {
         admitThisThread(PinnableThread.Kind.CROWDED_LOOP, loop.poller());
     }
 
+    /**
+     * Called on a thread whose work all passes through the process's main loop, puts it behind that loop where they share a core. With equal
+     * shares, a gateway's six API threads on four cores left its loop a quarter of one. Threads that it starts are as far behind.
+     */
+    public void putBehindLoop() {
+        try {
+            subordinates.add(Linux.threadId());
+        } catch (IOException _) {
+            // Not Linux.
+        }
+    }
+
     private void admitThisThread(PinnableThread.Kind kind, @Nullable Poller poller) {
         try {
             newcomers.add(new PinnableThread(kind, Linux.threadId(), poller));
@@ -72,6 +85,9 @@ public final class HostTuner {
             BackgroundThreads chores = new BackgroundThreads();
             CoreKeeper cores = keepsCores ? coreKeeper(linux) : null;
             while (true) {
+                for (Integer threadId; (threadId = subordinates.poll()) != null; ) {
+                    linux.lowerPriority(threadId);
+                }
                 for (PinnableThread tenant = newcomers.poll(); tenant != null; tenant = newcomers.poll()) {
                     linux.shortenSlice(tenant.threadId, SLICE_NANOS);
                     if (cores != null) {

@@ -31,12 +31,20 @@ final class Linux {
     private static final int USUAL_POLICY = 0;
     private static final int BATCH_POLICY = 3;
 
+    /** Linux's PRIO_PROCESS, which takes a thread's id. */
+    private static final int OF_THREAD = 0;
+
+    private static final int NICER = 5;
+
     private final MethodHandle madvise =
             find("madvise", ValueLayout.JAVA_LONG, ValueLayout.JAVA_LONG, ValueLayout.JAVA_INT);
     private final MethodHandle getAffinity =
             find("sched_getaffinity", ValueLayout.JAVA_INT, ValueLayout.JAVA_LONG, ValueLayout.ADDRESS);
     private final MethodHandle setAffinity =
             find("sched_setaffinity", ValueLayout.JAVA_INT, ValueLayout.JAVA_LONG, ValueLayout.ADDRESS);
+    private final MethodHandle getPriority = find("getpriority", ValueLayout.JAVA_INT, ValueLayout.JAVA_INT);
+    private final MethodHandle setPriority =
+            find("setpriority", ValueLayout.JAVA_INT, ValueLayout.JAVA_INT, ValueLayout.JAVA_INT);
     /** It takes any number of arguments, which on these processors are passed as fixed ones are. */
     private final MethodHandle syscall = find(
             "syscall",
@@ -84,6 +92,11 @@ final class Linux {
         schedule(threadId, USUAL_POLICY, nanos);
     }
 
+    /** While they share a core, the thread gets about a third of what the calling one would. */
+    void lowerPriority(int threadId) {
+        succeeds(setPriority, OF_THREAD, threadId, invoke(getPriority, OF_THREAD, 0) + NICER);
+    }
+
     /** The thread gets as much time as before, but no longer takes a core from the thread that wakes it. */
     void wakeGently(int threadId) {
         schedule(threadId, BATCH_POLICY, 0);
@@ -102,8 +115,12 @@ final class Linux {
     }
 
     private static boolean succeeds(MethodHandle call, Object... arguments) {
+        return invoke(call, arguments) == 0;
+    }
+
+    private static int invoke(MethodHandle call, Object... arguments) {
         try {
-            return (int) call.invokeWithArguments(arguments) == 0;
+            return (int) call.invokeWithArguments(arguments);
         } catch (Throwable e) {
             throw EventLoop.unchecked(e);
         }

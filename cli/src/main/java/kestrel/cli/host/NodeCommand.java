@@ -80,7 +80,8 @@ public final class NodeCommand implements Runnable {
         loop.note(name + " starts as pid " + ProcessHandle.current().pid());
         warning.ifPresent(loop::note);
         folder.watchCredentials(name, loop::note);
-        if (isAloneOnHost(folder, name)) {
+        boolean isAlone = isAloneOnHost(folder, name);
+        if (isAlone) {
             loop.useWholeHost();
         }
         FaultyMachine faulty = FaultyMachine.isWanted(folder) ? new FaultyMachine(folder, name, loop) : null;
@@ -125,7 +126,13 @@ public final class NodeCommand implements Runnable {
             tuner.favour(loop, role == Role.MATCHING);
         }
         if (role == Role.GATEWAY) {
-            GatewayApis.open(folder, name, loop, node, api -> tuner.favour(api, true));
+            GatewayApis.open(folder, name, loop, node, api -> {
+                tuner.favour(api, true);
+                // On a shared host they would fall behind the other processes' background work too.
+                if (isAlone) {
+                    tuner.putBehindLoop();
+                }
+            });
         }
         WarmUp.beside(folder, name, loop, node);
         CompletableFuture<Boolean> left = new CompletableFuture<>();

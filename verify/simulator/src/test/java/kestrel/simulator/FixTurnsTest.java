@@ -49,9 +49,9 @@ class FixTurnsTest extends FixScene {
     }
 
     @Test
-    void aSliceWhoseTimeIsOverTakesOneMessage() {
+    void aSliceWhoseTimeIsOverTakesOnlyAFewMessages() {
         giveSlices(3, 0);
-        assertThat(labelsOf(ACCOUNT)).hasSize(3);
+        assertThat(labelsOf(ACCOUNT)).hasSize(3 * 8);
     }
 
     @Test

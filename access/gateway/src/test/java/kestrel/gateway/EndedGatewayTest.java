@@ -34,7 +34,7 @@ class EndedGatewayTest {
         rig.gatewayHost(0).kill();
         rig.run(40);
         IntStream.rangeClosed(1, 50).forEach(account -> crowd.buy(account, 1));
-        rig.await(() -> crowd.answered.size() == 50);
+        rig.await(() -> crowd.clients.subList(0, 50).stream().allMatch(client -> client.reconnects() == 1));
 
         assertThat(crowd.moves()).isLessThan(SIZE * 9 / 10);
     }

@@ -4,9 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
 import java.util.stream.IntStream;
+import kestrel.client.Client;
 import org.junit.jupiter.api.Test;
 
-/** A killed process's sockets close one after another. Here half of the closes are held up. */
+/** How the clients of one thread leave a gateway that has been killed. */
 class EndedGatewayTest {
     private static final int SIZE = 1000;
 
@@ -15,13 +16,18 @@ class EndedGatewayTest {
 
     EndedGatewayTest() {
         rig.run(1000);
+    }
+
+    /** A killed process's sockets close one after another. Here half of the closes are held up. */
+    private void killSlowly() {
         rig.world.network().stall(rig.gatewayHost(0), 0.5, Duration.ofSeconds(3));
+        rig.gatewayHost(0).kill();
     }
 
     @Test
     void aThreadsClientsDoNotEachWaitForTheirOwnSocketToClose() {
         IntStream.rangeClosed(1, SIZE).forEach(account -> crowd.buy(account, 1));
-        rig.gatewayHost(0).kill();
+        killSlowly();
         rig.run(100);
 
         assertThat(crowd.answered).hasSize(SIZE);
@@ -29,19 +35,18 @@ class EndedGatewayTest {
 
     @Test
     void aClientThatBeginsToWaitPassesThoseThatAreQueuedToLogOn() {
-        rig.run(4000);
         rig.gatewayHost(1).pause(Duration.ofMillis(60));
         rig.gatewayHost(0).kill();
         rig.run(40);
         IntStream.rangeClosed(1, 50).forEach(account -> crowd.buy(account, 1));
-        rig.await(() -> crowd.clients.subList(0, 50).stream().allMatch(client -> client.reconnects() == 1));
+        rig.await(() -> crowd.clients.subList(0, 50).stream().mapToLong(Client::reconnects).sum() >= 40);
 
-        assertThat(crowd.moves()).isLessThan(SIZE * 9 / 10);
+        assertThat(crowd.moves()).isLessThan(SIZE * 6 / 10);
     }
 
     @Test
     void onceItIsBackItsClientsStayWithIt() {
-        rig.gatewayHost(0).kill();
+        killSlowly();
         rig.run(4000);
         rig.startGateway(0);
         rig.run(20_000);

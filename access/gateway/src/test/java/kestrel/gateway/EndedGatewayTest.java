@@ -39,7 +39,10 @@ class EndedGatewayTest {
         rig.gatewayHost(0).kill();
         rig.run(40);
         IntStream.rangeClosed(1, 50).forEach(account -> crowd.buy(account, 1));
-        rig.await(() -> crowd.clients.subList(0, 50).stream().mapToLong(Client::reconnects).sum() >= 40);
+        rig.await(() -> crowd.clients.subList(0, 50).stream()
+                        .mapToLong(Client::reconnects)
+                        .sum()
+                >= 40);
 
         assertThat(crowd.moves()).isLessThan(SIZE * 6 / 10);
     }

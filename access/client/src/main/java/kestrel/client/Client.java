@@ -618,6 +618,7 @@ public final class Client extends ClientCalls implements Agent {
             }
             midFrame = true;
             reporter.onReports(frame, cursor, attachments, markets().listing());
+            gateway.probe.mark(6);
             midFrame = false;
             tellCursor();
         }
@@ -697,6 +698,7 @@ public final class Client extends ClientCalls implements Agent {
         private void onAttached(Attachment attachment, Reply.Attached reply) {
             try {
                 attachment.onAttached(reply);
+                gateway.probe.mark(5);
             } catch (ClientException e) {
                 onFailure(e);
             }

@@ -125,6 +125,7 @@ final class Dialer {
 
     private @Nullable String fullness;
     private boolean closed;
+    final Probe probe = new Probe();
 
     Dialer(Platform platform, ClientOptions options, Listings listings, SharedGateways shared, Owner owner) {
         this.listings = listings;
@@ -219,6 +220,7 @@ final class Dialer {
     }
 
     long step(long nowNanos, boolean waiting) {
+        probe.waiting(waiting);
         long due = current == null ? NEVER : current.watch(nowNanos, waiting);
         while (!candidates.isEmpty() && nowNanos >= candidates.getFirst().startNanos + hopelessNanos()) {
             candidates.getFirst().onClose("no answer");
@@ -401,6 +403,7 @@ final class Dialer {
             if (!isHungUp) {
                 connection = network.connect(address(), this);
                 isLoggingOn = true;
+                probe.mark(2);
             }
             return isLoggingOn;
         }
@@ -551,6 +554,7 @@ final class Dialer {
         @Override
         public void onOpen(Connection opened) {
             opened.limitFrames(Frames.MAX_GATEWAY_BYTES);
+            probe.mark(3);
             if (current == null) {
                 // The logon may queue behind a crowd's, which would only get slower if each of them dialled again.
                 dialNanos = Math.max(dialNanos, platform.nanos() + lostPaceNanos / 4);
@@ -572,6 +576,7 @@ final class Dialer {
             if (current == this) {
                 aimAwayFrom(this);
                 lostPaceNanos = paceNanos;
+                probe.mark(1);
                 yieldUntilNanos = platform.nanos()
                         + (paceNanos < CROWD_PACE_NANOS ? 0 : platform.random().nextLong(paceNanos / QUICKER));
                 candidates.stream().filter(line -> line.isForStandby).toList().forEach(Line::hangUp);
@@ -691,6 +696,7 @@ final class Dialer {
                 throw new MalformedException("the first welcome has no listing");
             }
             isLoggedOn = true;
+            probe.mark(4);
             endLogon();
             logonNanos = platform.nanos() - startNanos;
             if (affinity.onWelcome(index, dedicated, owner.listing())

@@ -74,6 +74,7 @@ final class Dialer {
     /** A crowd that finds no better gateway asks again after up to so many paces. */
     private static final int PACES_BETWEEN_SEARCHES = 8;
 
+    static final int YIELD = Integer.parseInt(System.getenv().getOrDefault("YIELD", "8"));
     private static final long NEVER = Agent.IDLE;
 
     private final Platform platform;
@@ -578,7 +579,7 @@ final class Dialer {
                 lostPaceNanos = paceNanos;
                 probe.mark(1);
                 yieldUntilNanos = platform.nanos()
-                        + (paceNanos < CROWD_PACE_NANOS ? 0 : platform.random().nextLong(paceNanos / QUICKER));
+                        + (paceNanos < CROWD_PACE_NANOS ? 0 : platform.random().nextLong(paceNanos / YIELD));
                 candidates.stream().filter(line -> line.isForStandby).toList().forEach(Line::hangUp);
                 failures = platform.nanos() - startNanos > STABLE_NANOS ? 0 : failures;
             }

@@ -77,6 +77,9 @@ final class CoreKeeper {
         for (PinnableThread tenant : tenants) {
             FileLock before = tenant.core;
             review(tenant, free, tenancy, nowNanos);
+            if ("old".equals(System.getenv("CORES"))) {
+                continue;
+            }
             if (before == null && tenant.core != null) {
                 tenancy = tenancy.withMoreIdle(-tenant.idleShare());
             } else if (before != null && tenant.core == null) {

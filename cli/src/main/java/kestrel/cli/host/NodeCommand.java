@@ -125,7 +125,7 @@ public final class NodeCommand implements Runnable {
             tuner.favour(loop, role == Role.MATCHING);
         }
         if (role == Role.GATEWAY) {
-            GatewayApis.open(folder, name, loop, node, api -> tuner.favour(api, true));
+            GatewayApis.open(folder, name, loop, node, api -> { if ("none".equals(System.getenv("CORES"))) tuner.favourInCrowd(api); else tuner.favour(api, true); });
         }
         WarmUp.beside(folder, name, loop, node);
         CompletableFuture<Boolean> left = new CompletableFuture<>();

@@ -74,12 +74,13 @@ final class Dialer {
     /** A crowd that finds no better gateway asks again after up to so many paces. */
     private static final int PACES_BETWEEN_SEARCHES = 8;
 
-    static final int YIELD = Integer.parseInt(System.getenv().getOrDefault("YIELD", "8"));
+    static final int YIELD = Integer.parseInt(System.getenv().getOrDefault("YIELD", "2"));
     private static final long NEVER = Agent.IDLE;
 
     private final Platform platform;
     private final Network network;
     private final Owner owner;
+    private final Runnable wake;
     private final List<Address> gateways;
     /** How many of them, from the first, are of this site. */
     private final int nearGateways;
@@ -133,6 +134,7 @@ final class Dialer {
         this.platform = platform;
         network = options.network(platform);
         this.owner = owner;
+        wake = owner::wake;
         gateways = options.allGateways();
         nearGateways = options.gateways.size();
         views = gateways.stream().map(shared::of).toList();
@@ -435,6 +437,10 @@ final class Dialer {
 
         /** Silence is timed from a ping, so that a pause of this process is not blamed on the gateway. */
         long watch(long nowNanos, boolean waiting) {
+            if (waiting && view.hasEnded()) {
+                onClose("it has dropped this thread's other connections");
+                return NEVER;
+            }
             waitingSinceNanos = waiting ? Math.min(waitingSinceNanos, nowNanos) : NEVER;
             boolean isQuick = waiting && standby != null && backoff.waitNanos(nowNanos) == 0;
             if (heard) {
@@ -544,6 +550,7 @@ final class Dialer {
             endLogon();
             if (current == this) {
                 current = null;
+                view.users.remove(wake);
                 detector.forget();
                 lostNanos = Math.min(lostNanos, platform.nanos());
             }
@@ -575,6 +582,7 @@ final class Dialer {
             lastProblem = "gateway " + address() + ": " + cause;
             failed.set(index);
             if (current == this) {
+                view.onBreak();
                 aimAwayFrom(this);
                 lostPaceNanos = paceNanos;
                 probe.mark(1);
@@ -596,6 +604,7 @@ final class Dialer {
         private void hear(boolean partOfFrame) {
             heard = true;
             view.isHeard |= current == this;
+            view.onAlive();
             silent = false;
             isMidFrame = partOfFrame;
             owner.wake();
@@ -753,6 +762,7 @@ final class Dialer {
             // Until it hears the new gateway's pace, a member of a crowd would pass for busy enough to need a standby.
             paceNanos = Math.max(paceNanos, Math.max(view.paceNanos, lostPaceNanos));
             current = this;
+            view.users.add(wake);
             isForStandby = false;
             reserve = reserve == this ? null : reserve;
             candidates.remove(this);

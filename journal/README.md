@@ -23,6 +23,7 @@ Why Kestrel is as it is: each problem, the options tried, and the wrong guesses.
 | [Bounded work](bounded-work.md) | What stops one request from stalling the venue? |
 | [Crowds](crowds.md) | How does a gateway take in thousands of clients at once, and hand them over? |
 | [What HTTP, WebSockets and a crowd cost](web-cost.md) | Where does a gateway's time go for them, and what do they cost the funds leader? |
+| [A gateway's threads](fair-turns.md) | How do sessions share a saturated gateway, how does it use its cores, and who moves when its neighbour comes back? |
 | [A crowd's collapse](crowd-collapse.md) | Why did thousands of TLS connections never get back in, and what lets them? |
 | [Dedicated gateways](dedicated-gateways.md) | How can a client list every gateway without making each read every partition? |
 | [Expiry at the fill](expiry-at-the-fill.md) | Where can no order type pass the check by? |

@@ -42,7 +42,9 @@ class ShortNamesTest {
 
         Throwable failure = catchThrowable(() -> logged(slice));
 
-        assertThat(failure == null || failure instanceof MalformedException || failure instanceof UnknownFormatException)
+        assertThat(failure == null
+                        || failure instanceof MalformedException
+                        || failure instanceof UnknownFormatException)
                 .as("%s", failure)
                 .isTrue();
     }

@@ -35,6 +35,7 @@ Each API may use all cores but one, and at most six. A connection goes to the th
 
 **That gained far less than three times.** On the eleven machines FIX went from 155,000 to 215,000 a second to 200,000 to 235,000 once warm, and was slower while cold. A request cost 15 µs on three threads, and 10 on one, and the machine was then full.
 With every API it was worse: six threads left the loop, which they all need, 26% of a core, and it waited for 70%. So on a host of its own, a gateway's API threads now run five steps nicer than its loop.
+Side by side on four cores each, the loop with that ran 58% of the time and waited 21%, and the other 47% and 36%.
 
 ## Clients of a gateway that has come back
 
@@ -75,7 +76,7 @@ With a limit of 1 a method guesses until it has once been wrong, so it is thrown
 | Longest gap then, ms | 194 | 246 | |
 | FIX requests answered a second, with one of two such gateways lost for 8 s | 187,000 | 214,000 | |
 
-So the limit of 1 seems to cost a gateway's loss about 40 ms, which is within what single runs differ by. Its cost to a funds leader's failover was not measured.
+So the limit of 1 seems to cost a gateway's loss about 40 ms, which is within what single runs differ by. Its cost to a funds leader's failover was not timed. With every API, a leader's failover that took half a second brought about 17 traps in each gateway, some in hot methods such as `Window.unanswered`.
 The serial collector saves a FIX thread another sixth, but pauses for 20 to 90 ms in a crowd, so it was not taken. Keeping the compiler's stale tasks (`TieredCompileTaskTimeout`), so that it would work on after the warm-up, changed nothing.
 
 ## Why FIX threads waited beside idle cores

@@ -8,6 +8,8 @@ Each was written before its machines were borrowed. One host cannot answer them:
    It takes the eleven, five generators of 4 cores, and a director of 8 that checks.
 2. **After the first gains, do those two hold, and what gives way first with 100,000 connections?**
    The crowd takes a second venue beside the first: eight gateways of 8 cores, since a process here may open 20,000 files, nine other machines of 4, ten generators and a director.
+3. **Do a gateway's new priorities, shedding and compiler options help on full machines, or harm?** None of them shows on a host with idle cores. The eleven are enough.
+4. **What does the release carry:** on the eleven, through one gateway, with the crowd, and on the layouts that `init --rate` now gives for FIX and for all APIs? Those layouts take a third venue, of up to 14 machines. The crowd gets twenty generators, since ten were near their limit.
 
 ## The method
 

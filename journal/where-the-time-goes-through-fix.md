@@ -8,6 +8,8 @@ Each was written before its machines were borrowed. One host cannot answer them:
    It takes the eleven, five generators of 4 cores, and a director of 8 that checks.
 2. **After the first gains, do those two hold, and what gives way first with 100,000 connections?**
    The crowd takes a second venue beside the first: eight gateways of 8 cores, since a process here may open 20,000 files, nine other machines of 4, ten generators and a director.
+3. **Do a gateway's new priorities, shedding and compiler options help on full machines, or harm?** None of them shows on a host with idle cores. The eleven are enough.
+4. **What does the release carry:** on the eleven, through one gateway, with the crowd, and on the layouts that `init --rate` now gives for FIX and for all APIs? Those layouts take a third venue, of up to 14 machines. The crowd gets twenty generators, since ten were near their limit.
 
 ## The method
 
@@ -74,7 +76,7 @@ At `1b1ce2246`, on other machines. It has a shorter way for FIX's usual requests
 | 100,000 connections, with a gateway's kill | 979165301 | All | 27 / 570 | All were back in 2.2 s, and the backlog had gone after 2.6 |
 | The same, with a profiler started on the leader | 563515330 | All, in the end | 477 / 14,967 | It fell 1.6 million requests behind, and then answered up to 460,000 a second. 0.7.0 never recovered from that |
 
-**Packets decide as much as requests.** Two senders, which is `bench`'s default on one host, are 95% busy here, so each write carries more. A gateway then took 40,000 segments a second and not 85,000, and had over a core idle where it had under half.
+**Packets decide as much as requests.** Two senders, which is `bench`'s default on one host, are 95% busy here, so each write carries more. A gateway then took 40,000 segments a second and not 85,000, and had 1.0 to 1.5 cores idle where it had 0.2 to 0.6.
 Ten senders write each request when it is due, as ten firms would. They are the harder test, and the one in which the generator is not the limit, so they are the default of this page. The counts of segments include the tunnel's own.
 
 In the collapse, a gateway called itself degraded because its own threads had taken its processors, and the leader handed over because its links to the full gateways were slow.

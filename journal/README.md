@@ -22,6 +22,8 @@ Why Kestrel is as it is: each problem, the options tried, and the wrong guesses.
 | [Time](time.md) | Whose clock counts? |
 | [Bounded work](bounded-work.md) | What stops one request from stalling the venue? |
 | [Crowds](crowds.md) | How does a gateway take in thousands of clients at once, and hand them over? |
+| [What HTTP, WebSockets and a crowd cost](web-cost.md) | Where does a gateway's time go for them, and what do they cost the funds leader? |
+| [A gateway's threads](fair-turns.md) | How do sessions share a saturated gateway, how does it use its cores, and who moves when its neighbour comes back? |
 | [A crowd's collapse](crowd-collapse.md) | Why did thousands of TLS connections never get back in, and what lets them? |
 | [Dedicated gateways](dedicated-gateways.md) | How can a client list every gateway without making each read every partition? |
 | [Expiry at the fill](expiry-at-the-fill.md) | Where can no order type pass the check by? |
@@ -110,6 +112,8 @@ Why Kestrel is as it is: each problem, the options tried, and the wrong guesses.
 | [Small machines](small-machines.md), [scaling out](scaling-out.md) | What changes on a real network, and what do more machines buy? |
 | [Partitions](partitions.md), [three zones](three-zones.md) | How can an absent partition hold up only its own accounts, and what happens at 2 million a second? |
 | [Where the time goes](where-the-time-goes.md) | At full size on separate machines, what does each hop take, and what are the machines doing? |
+| [Where the time goes through FIX](where-the-time-goes-through-fix.md) | What keeps FIX, all APIs and a crowd from the peak on the manual's machines? |
+| [A generator that is not the limit](sound-generator.md) | How do bench's clients wait, what do they cost, and which gains are theirs? |
 | [Recovery](recovery.md), [what a restart costs](restart-cost.md), [long runs](long-runs.md) | How fast is a restart, and does anything grow? |
 
 ## Checking

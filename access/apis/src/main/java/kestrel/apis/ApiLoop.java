@@ -18,6 +18,7 @@ import kestrel.platform.Agent;
 import kestrel.platform.BugNotes;
 import kestrel.platform.Platform;
 import kestrel.runtime.ArrivalQueue;
+import kestrel.runtime.CoreWaits;
 import kestrel.runtime.EventLoop;
 
 /**
@@ -34,6 +35,8 @@ public final class ApiLoop implements Agent {
     private final ClientGroup clients;
     private final BugNotes bugs;
     private final ArrayDeque<Runnable> endOfTurn = new ArrayDeque<>();
+    private final FairTurns turns;
+    private final CoreWaits waits = CoreWaits.ofThisThread();
     private final Set<Channel> channels = new HashSet<>();
     private final ArrivalQueue arrivals = new ArrivalQueue();
 
@@ -42,6 +45,7 @@ public final class ApiLoop implements Agent {
         this.loop = loop;
         clients = new ClientGroup(loop);
         bugs = new BugNotes(loop);
+        turns = new FairTurns(loop::nanos);
     }
 
     public ApiServers apis() {
@@ -76,13 +80,24 @@ public final class ApiLoop implements Agent {
         endOfTurn.add(task);
     }
 
+    /** For work that a client can make as much of as it likes. See {@link FairTurns#add}. */
+    public void inTurn(FairTurns.Work work) {
+        turns.add(work);
+    }
+
+    /** See {@link FairTurns#addLogon}. */
+    public void forLogon(FairTurns.Work work) {
+        turns.addLogon(work);
+    }
+
     @Override
     public long step(long nowNanos) {
         // Tasks may offer requests, and clients may make tasks, so the clients get their step between two rounds.
         runWaitingTasks();
+        turns.run();
         long dueNanos = clients.step(nowNanos);
         dueNanos = Math.min(dueNanos, arrivals.step(nowNanos));
-        return runWaitingTasks() ? nowNanos : dueNanos;
+        return runWaitingTasks() || turns.isWaiting() ? nowNanos : dueNanos;
     }
 
     /** Registers an accepted socket once its turn has come, after {@code prepare}. It closes one whose turn does not come. */
@@ -98,6 +113,25 @@ public final class ApiLoop implements Agent {
                     var _ = register(channel);
                     ApiServers.shut(channel);
                 });
+    }
+
+    /** See {@link EventLoop#workedNanos}. */
+    long workedNanos() {
+        return loop.workedNanos();
+    }
+
+    /** See {@link CoreWaits#share}. */
+    double waitingShare(long passedNanos) {
+        return waits.share(passedNanos);
+    }
+
+    /** Sends away a few of the connections that can move and are older than this. Safe from any thread. */
+    void shed(long leastAgeNanos) {
+        loop.post(() -> {
+            Shedding shedding = new Shedding(leastAgeNanos);
+            channels.forEach(channel -> channel.pipeline().fireUserEventTriggered(shedding));
+            shedding.finish();
+        });
     }
 
     ChannelFuture register(Channel channel) {
@@ -133,7 +167,7 @@ public final class ApiLoop implements Agent {
         }
     }
 
-    private void after(long millis, Runnable task) {
+    void after(long millis, Runnable task) {
         var _ = loop.netty().schedule(task, millis, TimeUnit.MILLISECONDS);
     }
 

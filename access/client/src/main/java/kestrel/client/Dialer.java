@@ -79,6 +79,7 @@ final class Dialer {
     private final Platform platform;
     private final Network network;
     private final Owner owner;
+    private final Runnable wake;
     private final List<Address> gateways;
     /** How many of them, from the first, are of this site. */
     private final int nearGateways;
@@ -131,6 +132,7 @@ final class Dialer {
         this.platform = platform;
         network = options.network(platform);
         this.owner = owner;
+        wake = owner::wake;
         gateways = options.allGateways();
         nearGateways = options.gateways.size();
         views = gateways.stream().map(shared::of).toList();
@@ -229,6 +231,9 @@ final class Dialer {
             long notBeforeNanos = waiting ? 0 : yieldUntilNanos;
             if (nowNanos >= Math.max(dialNanos, notBeforeNanos)) {
                 dialNext(nowNanos);
+            }
+            if (waiting && current == null) {
+                List.copyOf(candidates).forEach(Line::hurry);
             }
             due = Math.min(due, Math.max(dialNanos, notBeforeNanos));
         } else if (current.index != affinity.home() && candidates.isEmpty()) {
@@ -360,6 +365,7 @@ final class Dialer {
 
         private boolean isLoggingOn;
         private boolean isHungUp;
+        private boolean isHurried;
         long startNanos;
         /** As a candidate, it is not meant to take the session unless the gateway in use is in trouble. */
         boolean isForStandby;
@@ -394,7 +400,18 @@ final class Dialer {
             view.dialInTurn(() -> connect(isForTrouble));
         }
 
+        void hurry() {
+            if (connection == null && !isHurried) {
+                isHurried = true;
+                view.dialSooner(() -> connect(false));
+            }
+        }
+
         private boolean connect(boolean isForTrouble) {
+            if (connection != null) {
+                // It was hurried, and this is its other place in the queues.
+                return false;
+            }
             if (isForTrouble && current != null && current.trouble() == 0) {
                 hangUp();
             }
@@ -431,6 +448,10 @@ final class Dialer {
 
         /** Silence is timed from a ping, so that a pause of this process is not blamed on the gateway. */
         long watch(long nowNanos, boolean waiting) {
+            if (waiting && view.hasEnded()) {
+                onClose("it has dropped this thread's other connections");
+                return NEVER;
+            }
             waitingSinceNanos = waiting ? Math.min(waitingSinceNanos, nowNanos) : NEVER;
             boolean isQuick = waiting && standby != null && backoff.waitNanos(nowNanos) == 0;
             if (heard) {
@@ -540,6 +561,7 @@ final class Dialer {
             endLogon();
             if (current == this) {
                 current = null;
+                view.users.remove(wake);
                 detector.forget();
                 lostNanos = Math.min(lostNanos, platform.nanos());
             }
@@ -570,6 +592,7 @@ final class Dialer {
             lastProblem = "gateway " + address() + ": " + cause;
             failed.set(index);
             if (current == this) {
+                view.onBreak();
                 aimAwayFrom(this);
                 lostPaceNanos = paceNanos;
                 yieldUntilNanos = platform.nanos()
@@ -590,6 +613,7 @@ final class Dialer {
         private void hear(boolean partOfFrame) {
             heard = true;
             view.isHeard |= current == this;
+            view.onAlive();
             silent = false;
             isMidFrame = partOfFrame;
             owner.wake();
@@ -746,6 +770,7 @@ final class Dialer {
             // Until it hears the new gateway's pace, a member of a crowd would pass for busy enough to need a standby.
             paceNanos = Math.max(paceNanos, Math.max(view.paceNanos, lostPaceNanos));
             current = this;
+            view.users.add(wake);
             isForStandby = false;
             reserve = reserve == this ? null : reserve;
             candidates.remove(this);

@@ -13,6 +13,8 @@ import kestrel.fix.wire.InvalidField;
 import kestrel.fix.wire.Kestrel;
 import kestrel.fix.wire.Oversized;
 import kestrel.fix.wire.Shapes;
+import kestrel.fix.wire.UsualMessage;
+import kestrel.fix.wire.UsualRun;
 import kestrel.fix.wire.Wire;
 import kestrel.protocol.MalformedException;
 import org.jspecify.annotations.Nullable;
@@ -26,6 +28,9 @@ public final class Connection {
     static final long PATIENCE_NANOS = 5_000_000_000L;
 
     static final long TICK_NANOS = 100_000_000;
+
+    /** In a slice whose time is over, as it is when the thread has lost its core. Fewer would not pay for the slice's block and write. */
+    private static final int LEAST_MESSAGES = 8;
 
     private static final int MAX_WAITING_BYTES = 128 << 10;
     private static final long NEVER = Long.MAX_VALUE;
@@ -89,19 +94,29 @@ public final class Connection {
         }
     }
 
-    void read() {
-        read(Integer.MAX_VALUE);
+    boolean read() {
+        return read(Integer.MAX_VALUE, NEVER);
     }
 
     /**
      * Hands on whole messages for as long as they are wanted, and stops reading while too many wait. Returns whether it
-     * stopped at the limit.
+     * stopped at the limit or at that time.
      */
-    boolean read(int limit) {
+    boolean read(int limit, long untilNanos) {
         int left = limit;
+        UsualRun run = wire.usualRun();
+        run.clear();
         try {
-            for (; left > 0 && !deaf && (session == null || session.isListening()); left--) {
+            for (int taken = 0; left > 0 && !deaf && (session == null || session.isListening()); left--, taken++) {
+                left = run.hasNext() ? left : inTime(left, taken, untilNanos);
+                if (left == 0) {
+                    break;
+                }
                 ByteBuffer frame = session == null ? null : session.nextInOrder();
+                if (frame == null && session != null && takeUsual(session, run, left)) {
+                    deadlineNanos = NEVER;
+                    continue;
+                }
                 frame = frame == null ? framer.next() : frame;
                 if (session == null && framer.hasSkipped()) {
                     throw new MalformedException("the first bytes must be a Logon");
@@ -189,6 +204,27 @@ public final class Connection {
             }
         }
         return left;
+    }
+
+    /** How many more messages may be taken. */
+    private int inTime(int left, int taken, long untilNanos) {
+        return thread.platform().nanos() < untilNanos ? left : Math.clamp(LEAST_MESSAGES - taken, 0, left);
+    }
+
+    /** Returns false if the framer's next message, if any, must take the general way. */
+    private boolean takeUsual(Session open, UsualRun run, int most) {
+        if (!run.hasNext()) {
+            if (framer.waitingBytes() == 0 || !run.fill(framer, shapes, most)) {
+                return false;
+            }
+            open.prepare(run);
+        }
+        UsualMessage message = run.next();
+        boolean isTaken = open.onUsual(message);
+        if (isTaken) {
+            framer.pass(message);
+        }
+        return isTaken;
     }
 
     private void onFrame(ByteBuffer frame) {

@@ -3,6 +3,7 @@ package kestrel.fix;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import kestrel.apis.Directory;
+import kestrel.apis.FairTurns;
 import kestrel.apis.Login;
 import kestrel.client.Client;
 import kestrel.client.ClientException;
@@ -88,7 +89,14 @@ final class GuardedThread implements ApiThread {
 
             @Override
             public void onCursor(ReportCursor cursor) {
-                run(() -> listener.onCursor(cursor));
+                // Nor for each frame of reports, which mostly has one.
+                try {
+                    if (!broken) {
+                        listener.onCursor(cursor);
+                    }
+                } catch (RuntimeException e) {
+                    onBug(e);
+                }
             }
 
             @Override
@@ -111,7 +119,28 @@ final class GuardedThread implements ApiThread {
     }
 
     @Override
+    public void inTurn(FairTurns.Work work) {
+        thread.inTurn(guarded(work));
+    }
+
+    @Override
+    public void forLogon(FairTurns.Work work) {
+        thread.forLogon(guarded(work));
+    }
+
+    @Override
     public void after(Duration delay, Runnable task) {
         thread.after(delay, () -> run(task));
+    }
+
+    private FairTurns.Work guarded(FairTurns.Work work) {
+        return sliceNanos -> {
+            try {
+                return !broken && work.runFor(sliceNanos);
+            } catch (RuntimeException e) {
+                onBug(e);
+                return false;
+            }
+        };
     }
 }

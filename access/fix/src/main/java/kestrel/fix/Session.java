@@ -11,6 +11,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
+import kestrel.apis.FairTurns;
 import kestrel.apis.Stall;
 import kestrel.client.Client;
 import kestrel.client.ClientException;
@@ -21,6 +22,8 @@ import kestrel.client.ReportListener;
 import kestrel.fix.wire.Fields;
 import kestrel.fix.wire.InvalidField;
 import kestrel.fix.wire.Kestrel;
+import kestrel.fix.wire.UsualMessage;
+import kestrel.fix.wire.UsualRun;
 import kestrel.protocol.Listing;
 import kestrel.protocol.Rulebook;
 import kestrel.protocol.client.Accounts;
@@ -40,6 +43,9 @@ final class Session implements SessionContext, Inbound.Listener {
 
     /** Requests leave for funds between turns, so the start of a burst is on its way while the rest is parsed. */
     private static final int MESSAGES_PER_TURN = 48;
+
+    /** While durable reports wait to be sent. Their reports fit in one write, so a saturated thread's backlog stays unread, and not unsent. */
+    private static final int MESSAGES_BESIDE_REPORTS = 8;
 
     private static final String TOO_SLOW = "too_slow: too many messages are unread, or a TestRequest is unanswered";
     static final String SHORT_OF_MEMORY = "overloaded: the gateway is short of memory for unconfirmed messages";
@@ -71,7 +77,7 @@ final class Session implements SessionContext, Inbound.Listener {
     private final SessionOpener opener;
     private final Heartbeats heartbeats;
     private final ReadAhead readAhead = new ReadAhead();
-    private final Runnable turn = this::work;
+    private final FairTurns.Work turn = this::work;
     private Stage stage = Stage.OPENING;
     private @Nullable Parts parts;
     /** A Logon on the open session, whose reset waits for the requests before it to be decided. */
@@ -178,6 +184,21 @@ final class Session implements SessionContext, Inbound.Listener {
                 connection.socket.close();
             }
         }
+    }
+
+    /** Goes before the run's first message, and stands for hearing them all. */
+    void prepare(UsualRun run) {
+        onHeard();
+        requireNonNull(parts).inbound.prepare(run, parts.venue.entry.usual);
+    }
+
+    /** Returns false, having done nothing, if the message must come through {@link #onMessage}. */
+    boolean onUsual(UsualMessage message) {
+        if (stage != Stage.OPEN || parts == null || !parts.inbound.onUsual(message, parts.venue.entry.usual)) {
+            return false;
+        }
+        parts.confirmations.stallIfDue();
+        return true;
     }
 
     /** For a message that cannot be read. Returns false if an earlier copy has had its answer. */
@@ -309,7 +330,7 @@ final class Session implements SessionContext, Inbound.Listener {
     public void wake() {
         if (!awake) {
             awake = true;
-            thread.atEndOfTurn(turn);
+            thread.inTurn(turn);
         }
     }
 
@@ -320,9 +341,15 @@ final class Session implements SessionContext, Inbound.Listener {
                 onFailure(failure);
             } else if (stage != Stage.OVER) {
                 sequel.accept(value);
-                work();
+                // If each reply brought a slice of its own, a session would get one for every block on its way.
+                wake();
             }
         }));
+    }
+
+    @Override
+    public void forLogon(FairTurns.Work work) {
+        thread.forLogon(work);
     }
 
     @Override
@@ -454,23 +481,20 @@ final class Session implements SessionContext, Inbound.Listener {
         });
     }
 
-    private void work() {
-        // Whatever this turn's work wakes, it also does.
-        awake = true;
-        boolean more = parts != null && stage != Stage.OVER && stage != Stage.OPENING && work(parts);
-        awake = false;
-        if (more) {
-            wake();
-        }
+    /** The session stays awake meanwhile, since whatever this work wakes, it also does. */
+    private boolean work(long sliceNanos) {
+        awake = parts != null && stage != Stage.OVER && stage != Stage.OPENING && work(parts, sliceNanos);
+        return awake;
     }
 
-    /** Returns whether there is more to do at once. */
-    private boolean work(Parts open) {
+    /** Sending and reading get half of the slice each. Returns whether there is more to do at once. */
+    private boolean work(Parts open, long sliceNanos) {
         MessageStore store = open.store;
         open.venue.writeAhead.release();
         long position = open.outbound.position();
-        boolean more = connection.socket.isOpen() && resetting == null && open.outbound.pump();
-        more |= connection.read(stage == Stage.OPEN ? MESSAGES_PER_TURN : Integer.MAX_VALUE);
+        boolean more = connection.socket.isOpen() && resetting == null && open.outbound.pump(nanos() + sliceNanos / 2);
+        int messages = more ? MESSAGES_BESIDE_REPORTS : MESSAGES_PER_TURN;
+        more |= stage == Stage.OPEN ? connection.read(messages, nanos() + sliceNanos / 2) : connection.read();
         if (!connection.socket.isOpen()) {
             store.delivery.onEnded(open.outbound.nextSeq());
         }

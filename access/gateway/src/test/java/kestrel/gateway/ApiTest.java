@@ -26,6 +26,7 @@ import kestrel.protocol.client.Frames;
 import kestrel.protocol.client.GatewayMessage;
 import kestrel.protocol.client.ReportCursor;
 import kestrel.protocol.funds.Call;
+import kestrel.protocol.funds.KeyHold;
 import kestrel.protocol.funds.RequestRun;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
@@ -251,15 +252,78 @@ class ApiTest {
         Rig.User other = rig.connect(new ClientOptions(List.of(Rig.ADDRESSES.getFirst()), "operator", "secret"));
         rig.backends[0].heldKey = FakeVenue.TRADER;
         rig.run(10);
-        held.send(buy(1, 1, 0));
-        other.send(buy(2, 1, 0));
+        held.flood(1, 1);
+        other.flood(2, 1);
         rig.run(2000);
-        assertThat(rig.venue.accepted).hasSize(1);
+        assertThat(rig.venue.accepted).hasSize(Rig.FLOOD).allMatch(order -> order.account == 2);
 
         rig.backends[0].heldKey = null;
-        rig.run(50);
-        assertThat(rig.venue.accepted).hasSize(2);
+        rig.run(KeyHold.LASTS_NANOS / 1_000_000 + 30);
+        assertThat(rig.venue.accepted).hasSize(2 * Rig.FLOOD);
         assertThat(held.client.reconnects()).isZero();
+    }
+
+    @Test
+    void aConnectionsBacklogReachesFundsAsThatAllowsAndInOrder() {
+        Rig.User user = rig.connect(Rig.optionsFor(0));
+        rig.backends[0].heldKey = FakeVenue.TRADER;
+        for (int flood = 0; flood < 20; flood++) {
+            rig.run(10);
+            user.flood(1, 1 + (long) flood * Rig.FLOOD);
+        }
+
+        for (int grants = 1; grants <= 10; grants++) {
+            rig.backends[0].grantedBytes = 2L * KeyHold.weight(0, Rig.FLOOD);
+            rig.run(50);
+            assertThat(rig.venue.accepted).hasSize(2 * grants * Rig.FLOOD);
+        }
+
+        assertThat(rig.venue.accepted).extracting(order -> order.clientOrderId).isSorted();
+    }
+
+    @Test
+    void whatAPausedConnectionHasDeliveredIsServedWhenItIsClosed() {
+        Rig.User user = rig.connect(Rig.optionsFor(0));
+        rig.backends[0].heldKey = FakeVenue.TRADER;
+        rig.run(10);
+        user.flood(1, 1);
+        rig.run(10);
+        assertThat(rig.venue.accepted).isEmpty();
+
+        rig.gatewayHost(0).post(rig.gateways[0]::leave);
+        rig.await(() -> rig.gateways[0].connections() == 0);
+
+        assertThat(rig.venue.accepted).hasSize(Rig.FLOOD);
+    }
+
+    @Test
+    void aHeldKeyCanConnectAndCancelButNotFloodWithCancels() {
+        rig.backends[0].heldKey = FakeVenue.TRADER;
+        Rig.User user = rig.connect(Rig.optionsFor(0));
+
+        for (long id = 1; id <= 200; id++) {
+            user.send(new Request().cancel(1, id, 0, 1000 + id));
+            rig.run(1);
+        }
+
+        assertThat(rig.venue.accepted).hasSizeBetween(40, 100);
+    }
+
+    /** It cannot be told from one of 0.7.0, which resends after three seconds without a run of answers. */
+    @Test
+    void aClientThatWaitsBehindABacklogHearsRunsWithNoAnswers() {
+        Rig.User user = rig.connect(Rig.optionsFor(0));
+        rig.backends[0].heldKey = FakeVenue.OPERATOR;
+        rig.backends[0].queueNanos = 15_000_000_000L;
+        user.send(buy(1, 1, 0));
+        rig.run(10);
+        int forwarded = rig.backends[0].forwarded;
+
+        rig.run(14_000);
+
+        assertThat(rig.backends[0].forwarded).as("probes").isEqualTo(forwarded);
+        user.finish();
+        assertThat(user.story()).containsExactly("1 accepted", "1 resting");
     }
 
     @Test
@@ -272,10 +336,11 @@ class ApiTest {
         rig.run(1900);
         assertThat(rig.venue.unreadNotes).isZero();
 
+        user.flood(1, 1);
         rig.run(1000);
         assertThat(rig.venue.unreadNotes).isGreaterThan(20);
         rig.backends[0].heldKey = null;
-        rig.run(100);
+        rig.run(KeyHold.LASTS_NANOS / 1_000_000 + 30);
         rig.venue.unreadNotes = 0;
         rig.run(1000);
         assertThat(rig.venue.unreadNotes).isZero();

@@ -2,7 +2,6 @@ package kestrel.gateway;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
@@ -56,16 +55,21 @@ final class FakeBackend implements Backend {
     long wantedPartitions = -1;
     int catchUpStreams;
     int forwarded;
+    /** Messages to funds vanish, and nobody is told. */
+    boolean losesMessages;
 
     @Nullable
     Key heldKey;
+
+    /** How much more of the held key it takes. */
+    long grantedBytes;
 
     List<Integer> holders = List.of(0, 1);
 
     int partitionsWithLeaders = FakeVenue.PARTITIONS;
 
     private final FakeVenue venue;
-    private Supplier<BitSet> reached = BitSet::new;
+    private Supplier<Standing> reached = Standing::unfit;
     private final ArrayDeque<Parcel> replies = new ArrayDeque<>();
     private final ArrayDeque<Queued> queued = new ArrayDeque<>();
     private long latestNanos;
@@ -78,13 +82,13 @@ final class FakeBackend implements Backend {
         this.venue = venue;
     }
 
-    /** Loses the replies under way. */
     void cutOff(long connection) {
         Encoder closing = new Encoder();
-        KeyHold.writeClosing(connection, closing);
+        KeyHold.write(connection, KeyHold.CLOSING, closing);
         Objects.requireNonNull(listener).onReply(0, new Decoder().wrap(closing));
     }
 
+    /** Loses the replies under way. */
     void changeLeader() {
         origin = new Object();
         replies.clear();
@@ -123,12 +127,13 @@ final class FakeBackend implements Backend {
     }
 
     @Override
-    public void askOtherGateways(BiConsumer<String, BitSet> onAnswer) {
-        others.forEach(other -> onAnswer.accept("other", other.reached.get()));
+    public void askOtherGateways(BiConsumer<String, Standing> onAnswer) {
+        others.forEach(other -> onAnswer.accept(
+                "other", Standing.read(new Decoder().wrap(other.reached.get().write(new Encoder())))));
     }
 
     @Override
-    public void answerOtherGateways(Supplier<BitSet> logs) {
+    public void answerOtherGateways(Supplier<Standing> logs) {
         reached = logs;
     }
 
@@ -148,6 +153,9 @@ final class FakeBackend implements Backend {
         forwarded++;
         Decoder in = Decoder.of(message.toArray());
         new Envelope().read(in);
+        int length = in.remaining();
+        int requests = new RequestRun().checkMessage(new Decoder().wrap(in.array(), in.offset(), length));
+        grantedBytes = Math.max(0, grantedBytes - KeyHold.weight(length, requests));
         if (queueNanos > 0 && RequestRun.isNext(in)) {
             queued.add(new Queued(latestNanos + queueNanos, new Parcel(partition, new Encoder().raw(message))));
         } else {
@@ -156,7 +164,7 @@ final class FakeBackend implements Backend {
     }
 
     private void deliver(Parcel message) {
-        if (reachesFunds(message.partition)) {
+        if (reachesFunds(message.partition) && !losesMessages) {
             venue.onMessage(origin, message.partition, Decoder.of(message.bytes.toArray()))
                     .forEach(reply -> replies.add(new Parcel(message.partition, reply)));
         }
@@ -200,7 +208,7 @@ final class FakeBackend implements Backend {
         }
         if (listener != null && heldKey != null) {
             Encoder hold = new Encoder();
-            KeyHold.write(Envelope.keyTagOf(heldKey), hold);
+            KeyHold.write(Envelope.keyTagOf(heldKey), grantedBytes, hold);
             for (int partition : holders) {
                 listener.onReply(partition, new Decoder().wrap(hold));
             }

@@ -93,6 +93,8 @@ final class SocketNetwork implements Network {
     private final List<LoopChannel> linkChannels = new ArrayList<>();
     private @Nullable LoopLink link;
     private long noteAtNanos;
+    /** Other loops read it. */
+    private volatile long clientsGapNanos;
 
     SocketNetwork(EventLoop loop, EventLoopGroup netty, EventLoop.Options options) {
         this.loop = loop;
@@ -160,7 +162,8 @@ final class SocketNetwork implements Network {
         SocketConnection connection = new SocketConnection(
                 loop, this, listener, new FrameReader(space), tls == null ? null : () -> tls.accept(buffers));
         if (tls != null) {
-            if (handshakes.size() >= maxHandshakes) {
+            if (handshakes.size() >= maxHandshakes
+                    || (handshakes.size() >= MemoryBudget.FEW_STRANGERS && OpenFiles.free() < 0)) {
                 handshakes.getFirst().lost("too many TLS handshakes are under way");
             }
             handshakes.add(connection);
@@ -235,6 +238,15 @@ final class SocketNetwork implements Network {
 
     Pacer pacer() {
         return pacer;
+    }
+
+    /** The least gap of the connection that carries this loop's clients, or zero. See {@link Connection#carryClients}. */
+    long clientsGapNanos() {
+        return clientsGapNanos;
+    }
+
+    void onClientsGap(long leastGapNanos) {
+        clientsGapNanos = leastGapNanos;
     }
 
     /**

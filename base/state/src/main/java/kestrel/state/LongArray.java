@@ -42,6 +42,16 @@ public final class LongArray extends Rows {
         setWords(start, values, count);
     }
 
+    /** The same, for at least one field, if all of them are still zeros. The caller must know that, since it is not checked. */
+    public void setOverZeros(int row, int firstField, long[] values, int count) {
+        Invariant.check(firstField >= 0 && count > 0 && count <= width - firstField, "the fields lie within their row");
+        long start = addressToEdit(row) + (long) firstField * Long.BYTES;
+        if (undoLog != null) {
+            undoLog.saveZeros(start, count);
+        }
+        putWords(start, values, count);
+    }
+
     /** Adds with an overflow check, and returns the sum. */
     public long add(int row, int field, long delta) {
         return addToWord(addressToEdit(row) + offset(field), delta);
@@ -78,6 +88,17 @@ public final class LongArray extends Rows {
             rows[i] = readAny((int) rows[i]);
         }
         return Lookahead.touch(rows, count, 0);
+    }
+
+    /** The same for short runs within wide rows. Each is named by its first word, counted from the array's start. */
+    public long fetchRuns(long[] firstWords, int count, int length) {
+        int shift = Integer.numberOfTrailingZeros(width);
+        Invariant.check(width == 1 << shift && length <= width, "the rows' width is a power of two, and holds a run");
+        for (int i = 0; i < count; i++) {
+            long field = Math.min(firstWords[i] & (width - 1), width - length);
+            firstWords[i] = readAny((int) (firstWords[i] >>> shift)) + field * Long.BYTES;
+        }
+        return Lookahead.touch(firstWords, count, 0) + Lookahead.touch(firstWords, count, (length - 1L) * Long.BYTES);
     }
 
     private long addressToRead(int row) {

@@ -28,6 +28,7 @@ import org.agrona.collections.LongArrayList;
  * TABLE         | which table    | that table's   see {@link RecordTable#undo}
  * ACTION        |                |                the two arguments for the last of {@link #actions}
  * GAP           |                | bytes          the unused end of a block
+ * GAP           | a count        | an address     none: so many words there were zeros
  * </pre>
  */
 public final class UndoLog {
@@ -198,12 +199,24 @@ public final class UndoLog {
         saveWords(address, count);
     }
 
+    /** As {@link #saveWords}, within the row whose fields start at {@code row}. */
+    void savePart(long row, long address, int count) {
+        if (row != lastRow) {
+            saveWords(address, count);
+        }
+    }
+
     /** Goes before any of so many words changes. */
     void saveWords(long address, int count) {
         long bytes = (long) count * Long.BYTES;
         long at = take(bytes + Long.BYTES);
         copy(address, at, bytes);
         putLong(at + bytes, (long) count << Handles.ADDRESS_BITS | address);
+    }
+
+    /** As {@link #saveWords}, for at least one word, if all are zeros. They are not read, so nothing waits for their cache line. */
+    void saveZeros(long address, int count) {
+        putLong(take(Long.BYTES), (long) GAP << KIND_SHIFT | (long) count << Handles.ADDRESS_BITS | address);
     }
 
     /** Adds a record that the table undoes itself. */
@@ -310,7 +323,12 @@ public final class UndoLog {
                 actions.removeLast().putBack(getLong(last - 2 * Long.BYTES), getLong(last - Long.BYTES));
                 yield 2 * Long.BYTES;
             }
-            default -> subject;
+            default -> {
+                for (int i = 0; i < argument; i++) {
+                    putLong(subject + (long) i * Long.BYTES, 0);
+                }
+                yield argument == 0 ? subject : 0;
+            }
         };
     }
 

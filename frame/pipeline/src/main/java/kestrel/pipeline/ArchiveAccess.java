@@ -17,6 +17,8 @@ import org.jspecify.annotations.Nullable;
  */
 record ArchiveAccess(
         Host host, Archive archive, ArchiveGuard guard, ArchiveScrubber scrubber, ArchiveKind kind, Block scratch) {
+    static final int PIECE_BYTES = 64 * 1024;
+
     record Lack(Remains remains, @Nullable OwedGap owed) {
         void write(Encoder out) {
             remains.write(out);
@@ -76,7 +78,7 @@ record ArchiveAccess(
                 () -> {
                     Segments files = archive.relisted();
                     Remains remains = Remains.after(cursor.position(), files, log.segments());
-                    boolean lacks = !files.readAfter(cursor, Long.MAX_VALUE, ArchiveCopier.PIECE_BYTES, scratch)
+                    boolean lacks = !files.readAfter(cursor, Long.MAX_VALUE, PIECE_BYTES, scratch)
                             && (kind != ArchiveKind.LEDGER || archive.exists())
                             && guard.mayWrite(0);
                     return lacks && remains != null ? new Lack(remains, owed.apply(remains)) : null;

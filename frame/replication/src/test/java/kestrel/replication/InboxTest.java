@@ -4,13 +4,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
+import kestrel.platform.Agent;
 import kestrel.protocol.Decoder;
 import kestrel.protocol.Encoder;
 import kestrel.protocol.Key;
@@ -21,6 +24,8 @@ import kestrel.protocol.funds.KeyHold;
 import kestrel.protocol.funds.RequestRun;
 import kestrel.protocol.funds.SessionStoreCall;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class InboxTest {
     private static final int CALL = 1;
@@ -150,21 +155,50 @@ class InboxTest {
     @Test
     void onlyAKeyWithItsShareOfTheQueueIsHeldAndOnlyWhileItHasThat() {
         List<Long> held = new ArrayList<>();
-        add("light", 1, 0);
-        while (shared.bytes() < 2 * Inbox.KEY_SHARE_BYTES) {
+        KeyShares.Grants grants = (key, bytes) -> held.addAll(bytes == 0 ? List.of(key) : List.of());
+        while (shared.bytes() < Inbox.MAX_BYTES / 8) {
+            add("light", 1, 0);
+        }
+        while (shared.bytes() < Inbox.MAX_BYTES) {
             add("heavy", 2, 0);
         }
-        add("light", 1, 1);
 
-        shared.tend(0, held::add, _ -> {});
-        shared.tend(1, held::add, _ -> {});
-        shared.tend(KeyHold.REPEAT_NANOS, held::add, _ -> {});
-        while (shared.bytes() > Inbox.KEY_SHARE_BYTES) {
+        shared.tend(0, grants, _ -> {});
+        shared.tend(1, grants, _ -> {});
+        shared.tend(KeyHold.REPEAT_NANOS, grants, _ -> {});
+        while (shared.bytes() > Inbox.MAX_BYTES / 4) {
             shared.take();
         }
-        shared.tend(2 * KeyHold.REPEAT_NANOS, held::add, _ -> {});
+        shared.tend(2 * KeyHold.REPEAT_NANOS, grants, _ -> {});
 
         assertThat(held).containsExactly(Envelope.keyTagOf(key("heavy")), Envelope.keyTagOf(key("heavy")));
+        takeAll();
+        assertThat(shared.tend(2_000_000_000, grants, _ -> {})).isEqualTo(2_000_000_000 + KeyHold.REPEAT_NANOS);
+        assertThat(shared.tend(3_000_000_000L, grants, _ -> {})).isEqualTo(Agent.IDLE);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {5, 20, 60})
+    void keysThatKeepToTheirGrantsWaitHalfASecondHoweverFastTheLeaderIs(int takenAtOnce) {
+        Map<Long, Long> granted = new HashMap<>();
+        long takenPerSecond = takenAtOnce * 1_000_000_000L / KeyHold.REPEAT_NANOS;
+        long waiting = 0;
+        for (long nanos = 0; nanos < 20_000_000_000L; nanos += KeyHold.REPEAT_NANOS) {
+            for (int key = 0; key < 20; key++) {
+                long left = granted.getOrDefault(Envelope.keyTagOf("key" + key), 4000L);
+                for (; left > 0; left -= 1000, waiting++) {
+                    add("key" + key, key, 0);
+                }
+            }
+            for (int i = 0; i < takenAtOnce; i++, waiting--) {
+                shared.take();
+            }
+            granted.clear();
+            shared.tend(nanos, granted::put, _ -> {});
+        }
+
+        assertThat(waiting).isBetween(takenPerSecond * 4 / 10, takenPerSecond * 6 / 10);
+        assertThat(shared.isFlooded()).isTrue();
     }
 
     @Test
@@ -173,11 +207,11 @@ class InboxTest {
         List<Long> connections = new ArrayList<>();
         shared.setUnderQuota(true);
         add("firm", 1, 0);
-        while (shared.bytes() < 2 * Inbox.KEY_SHARE_BYTES) {
+        while (shared.bytes() < 8 * Inbox.FLOOD_BYTES) {
             add("firm", 2, 0);
         }
 
-        assertThat(shared.tend(0, keys::add, connections::add)).isEqualTo(KeyHold.REPEAT_NANOS);
+        assertThat(shared.tend(0, (key, _) -> keys.add(key), connections::add)).isEqualTo(KeyHold.REPEAT_NANOS);
 
         assertThat(keys).isEmpty();
         assertThat(connections).containsExactly(FairQueue.idOf(0, 2));
@@ -224,16 +258,16 @@ class InboxTest {
 
     @Test
     void onlyALongQueueThatStaysIsAFlood() {
-        while (shared.bytes() < Inbox.KEY_SHARE_BYTES) {
+        while (shared.bytes() < 4 * Inbox.FLOOD_BYTES) {
             add("heavy", 1, 0);
         }
-        shared.tend(0, _ -> {}, _ -> {});
-        shared.tend(400_000_000, _ -> {}, _ -> {});
+        shared.tend(0, (_, _) -> {}, _ -> {});
+        shared.tend(400_000_000, (_, _) -> {}, _ -> {});
         assertThat(shared.isFlooded()).isFalse();
-        shared.tend(500_000_000, _ -> {}, _ -> {});
+        shared.tend(500_000_000, (_, _) -> {}, _ -> {});
         assertThat(shared.isFlooded()).isTrue();
         takeAll();
-        shared.tend(500_000_001, _ -> {}, _ -> {});
+        shared.tend(500_000_001, (_, _) -> {}, _ -> {});
         assertThat(shared.isFlooded()).isFalse();
     }
 

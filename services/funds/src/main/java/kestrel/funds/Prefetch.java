@@ -33,8 +33,10 @@ public final class Prefetch {
     private final Lookahead stakes;
     private final Lookahead finishedOrders;
 
-    // Whether the group has named requests or tracked orders, and whether it decides requests.
+    // Whether the group has named requests or tracked orders, and whether it has new named orders, and whether it
+    // decides requests.
     private boolean hasNames;
+    private boolean hasNamedOrders;
     private boolean decides;
 
     // The two orders of the latest trade, which the next few changes often name again.
@@ -66,6 +68,18 @@ public final class Prefetch {
         fetched = loaded;
     }
 
+    /** The terms of their pairs. Between two batches, other threads on the core push most of them out of its cache. */
+    public void fetchPairs(Request[] requests, int count) {
+        long loaded = 0;
+        for (int i = 0; i < count; i++) {
+            if (state.isListed(requests[i].pair)) {
+                Pair pair = state.pair(requests[i].pair);
+                loaded += pair.id() + pair.protection().maxLots();
+            }
+        }
+        fetched = loaded;
+    }
+
     /** What deciding the request needs. It need not be valid. Returns a number for {@link #likelySubject}. */
     public int decision(Request request) {
         newOrders.addKey(request.account, request.clientOrderId);
@@ -79,6 +93,7 @@ public final class Prefetch {
         decides = true;
         receipt(request.account, request.clientOrderId);
         if (request.action == Action.NEW) {
+            hasNamedOrders = true;
             receipt(-request.account, RepeatCheck.idOfMiss(request.order(), state.originOf(request.pair)));
             state.tracked.expectNote(request.account, request.clientOrderId);
         }
@@ -94,6 +109,7 @@ public final class Prefetch {
 
     /** What more it needs if it is marked once. */
     public void namedAcceptance(Request request) {
+        hasNamedOrders |= request.action == Action.NEW;
         if (request.action != Action.NEW || !state.rules.keepReceiptsInRing()) {
             receipt(request.account, request.clientOrderId);
             state.tracked.expectNote(request.account, request.clientOrderId);
@@ -143,6 +159,12 @@ public final class Prefetch {
         state.receipts.expect(account, clientOrderId);
     }
 
+    /** The receipt of a cancel or replace that its shard has answered. */
+    public void finishedRequest(long account, long clientOrderId) {
+        hasNames = true;
+        state.receipts.expectPending(account, clientOrderId);
+    }
+
     /** The receipt and the note of an order that has ended. */
     public void finishedOrder(long account, long clientOrderId) {
         receipt(account, clientOrderId);
@@ -171,11 +193,18 @@ public final class Prefetch {
 
     public void fetch() {
         int ordersBySlot = orders.slotCount();
+        // Loads that depend on no others go first, so that they are on their way together.
+        if (hasNames) {
+            state.receipts.startFetch();
+        }
         orders.fetchBuckets();
+        payers.fetchBuckets();
         newOrders.fetchBuckets();
         newRows.addFreeSlots(payerCount);
         newRows.fetchRecords();
-        payers.fetchBuckets();
+        if (hasNamedOrders) {
+            state.tracked.fetchForNew(newRows);
+        }
         orders.fetchRecords();
         payers.fetchRecords();
         balances.addSlotsNamedBy(orders);
@@ -193,7 +222,9 @@ public final class Prefetch {
         fetchNames();
         lastFilled = NONE;
         filledBefore = NONE;
+        hasNamedOrders = false;
         newOrders.clear();
+        newRows.clear();
         orders.clear();
         filledOrders.clear();
         payers.clear();

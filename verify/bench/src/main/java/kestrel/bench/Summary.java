@@ -7,6 +7,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.LongStream;
+import kestrel.bench.Timeline.Backlog;
 import kestrel.bench.Timeline.Spell;
 import kestrel.protocol.Decoder;
 import kestrel.protocol.Encoder;
@@ -81,6 +82,15 @@ public final class Summary {
         figures.put(name, value);
     }
 
+    /** Adds one to a figure that is reported only if it is above zero. */
+    public void count(String name) {
+        addToCount(name, 1);
+    }
+
+    private void addToCount(String name, long more) {
+        figures.merge(name, more, (one, two) -> (Long) one + (Long) two);
+    }
+
     boolean hasFigure(String name) {
         return figures.containsKey(name);
     }
@@ -96,7 +106,13 @@ public final class Summary {
         longestGapNanos = Math.max(longestGapNanos, other.longestGapNanos);
         elapsedNanos = Math.max(elapsedNanos, other.elapsedNanos);
         other.latencies.forEach((name, latency) -> latency(name).add(latency));
-        figures.putAll(other.figures);
+        other.figures.forEach((name, value) -> {
+            if (value instanceof Long count) {
+                addToCount(name, count);
+            } else {
+                figure(name, value);
+            }
+        });
         timeline.add(other.timeline);
     }
 
@@ -132,7 +148,7 @@ public final class Summary {
         for (int left = in.count(); left > 0; left--) {
             String name = in.text();
             if (in.flag()) {
-                figures.merge(name, Long.valueOf(in.text()), (one, two) -> (Long) one + (Long) two);
+                addToCount(name, Long.parseLong(in.text()));
             } else {
                 figures.merge(name, Double.valueOf(in.text()), (one, two) -> Math.max((Double) one, (Double) two));
             }
@@ -149,6 +165,8 @@ public final class Summary {
         latencies.forEach((name, latency) -> fields.put(name + "_us", latency.fields()));
         fields.putAll(figures);
         fields.put("slow_spells", longestSpells());
+        fields.put("backlogs", longestBacklogs());
+        fields.put("results_by_second", timeline.resultsBySecond());
         fields.put("p50_us_by_second", timeline.microsBySecond(0.5));
         fields.put("p99_us_by_second", timeline.microsBySecond(0.99));
         fields.put("max_us_by_second", timeline.microsBySecond(1));
@@ -185,6 +203,9 @@ public final class Summary {
         counts.put(
                 "longest_slow_ms",
                 timeline.spells().stream().mapToLong(Spell::millis).max().orElse(0));
+        counts.put(
+                "longest_backlog_ms",
+                timeline.backlogs().stream().mapToLong(Backlog::millis).max().orElse(0));
         counts.put("seconds", Math.round(elapsedNanos / 1e7) / 100.0);
         return counts;
     }
@@ -199,6 +220,18 @@ public final class Summary {
                         "for_ms", spell.millis(),
                         "refused", spell.refusals(),
                         "slowest_ms", spell.slowestMillis())))
+                .toList();
+    }
+
+    private List<Map<String, Long>> longestBacklogs() {
+        return timeline.backlogs().stream()
+                .sorted(Comparator.comparingLong(backlog -> -backlog.millis()))
+                .limit(LISTED_SPELLS)
+                .sorted(Comparator.comparingLong(Backlog::fromMillis))
+                .<Map<String, Long>>map(backlog -> new TreeMap<>(Map.of(
+                        "at_ms", backlog.fromMillis(),
+                        "for_ms", backlog.millis(),
+                        "most_waiting", backlog.mostWaiting())))
                 .toList();
     }
 

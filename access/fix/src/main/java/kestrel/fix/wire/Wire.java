@@ -6,6 +6,7 @@ import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import kestrel.client.Step;
 import kestrel.client.TextBuffer;
 import kestrel.protocol.Bytes;
@@ -37,9 +38,23 @@ public final class Wire {
     /** The CheckSum field with the digits 000, from the lowest byte up. */
     private static final long TRAILER = 0x01_3030_303D_3031L;
 
+    /** By checksum. */
+    private static final long[] TRAILERS = LongStream.range(0, 256)
+            .map(sum -> TRAILER + ((sum / 100) << 24 | (sum / 10 % 10) << 32 | (sum % 10) << 40))
+            .toArray();
+
     private final Parser parser = new Parser();
+    private @Nullable UsualRun usualRun;
+
     /** After its {@link #HEAD_ROOM}, from the delimiter that follows BodyLength. */
     private final TextBuffer body = new TextBuffer(Framer.MAX_BODY_BYTES);
+
+    /** The start of the last message's {@link #body}, up to its MsgSeqNum, and what that was made from. */
+    private final TextBuffer head = new TextBuffer(MAX_VALUE_BYTES);
+
+    private @Nullable String headType;
+    private @Nullable String headSender;
+    private @Nullable String headTarget;
 
     private final TextBuffer text = new TextBuffer(MAX_VALUE_BYTES);
     private final Timestamps sendingTime = new Timestamps();
@@ -59,14 +74,25 @@ public final class Wire {
         return parser.parse(frame, shapes);
     }
 
+    public UsualRun usualRun() {
+        if (usualRun == null) {
+            usualRun = new UsualRun(parser);
+        }
+        return usualRun;
+    }
+
     /** Starts a message with its standard header. */
     public Wire begin(String sender, String target, String type, long seq, long nowMillis) {
-        body.clear().bytes(HEAD_ROOM, HEAD_ROOM.length);
-        return put(FIX44Tags.MsgType, type)
-                .put(FIX44Tags.SenderCompID, sender)
-                .put(FIX44Tags.TargetCompID, target)
-                .put(FIX44Tags.MsgSeqNum, seq)
-                .put(FIX44Tags.SendingTime, sendingTime.text(nowMillis));
+        if (!type.equals(headType) || !target.equals(headTarget) || !sender.equals(headSender)) {
+            headType = type;
+            headTarget = target;
+            headSender = sender;
+            body.clear().bytes(HEAD_ROOM, HEAD_ROOM.length);
+            put(FIX44Tags.MsgType, type).put(FIX44Tags.SenderCompID, sender).put(FIX44Tags.TargetCompID, target);
+            head.clear().bytes(field(FIX44Tags.MsgSeqNum).array(), body.size());
+        }
+        body.clear().bytes(head.array(), head.size()).number(seq);
+        return put(FIX44Tags.SendingTime, sendingTime.text(nowMillis));
     }
 
     /** Each character stands for one byte, as in a {@link Value}. */
@@ -91,6 +117,11 @@ public final class Wire {
         return this;
     }
 
+    /** Opens a field, whose value the caller adds to the result. */
+    public TextBuffer field(int tag) {
+        return body.packed(OPENINGS[tag]);
+    }
+
     /** An empty buffer, in which to make a value for {@link #put(int, TextBuffer)}. */
     public TextBuffer text() {
         return text.clear();
@@ -98,6 +129,11 @@ public final class Wire {
 
     public Wire put(int tag, TextBuffer value) {
         field(tag).bytes(value.array(), value.size());
+        return this;
+    }
+
+    public Wire put(int tag, byte[] value, int length) {
+        field(tag).bytes(value, length);
         return this;
     }
 
@@ -114,9 +150,13 @@ public final class Wire {
         }
         start -= Framer.PREFIX.length;
         System.arraycopy(Framer.PREFIX, 0, bytes, start, Framer.PREFIX.length);
-        long sum = checksum(bytes, start, body.size());
-        body.packed(TRAILER + ((sum / 100) << 24 | (sum / 10 % 10) << 32 | (sum % 10) << 40));
+        body.packed(trailerOf(bytes, start, body.size()));
         to.writeBytes(body.array(), start, body.size() - start);
+    }
+
+    /** The CheckSum field that must follow these bytes, from the lowest byte up. */
+    static long trailerOf(byte[] bytes, int from, int to) {
+        return TRAILERS[checksum(bytes, from, to)];
     }
 
     /** The sum of at least eight bytes, modulo 256. Eight are added at a time, in four lanes. */
@@ -134,10 +174,6 @@ public final class Wire {
 
     private static long inLanes(long eight) {
         return (eight & EVERY_OTHER_BYTE) + (eight >>> Byte.SIZE & EVERY_OTHER_BYTE);
-    }
-
-    private TextBuffer field(int tag) {
-        return body.packed(OPENINGS[tag]);
     }
 
     private static long opening(int tag) {

@@ -117,6 +117,13 @@ public final class Link {
         return connection == null ? 0 : connection.paceNanos();
     }
 
+    /** See {@link Connection#carryClients}. It lasts for the present connection. */
+    public void carryClients(int senders) {
+        if (connection != null) {
+            connection.carryClients(senders);
+        }
+    }
+
     public long unsentBytes() {
         return connection == null ? 0 : connection.unsentBytes();
     }

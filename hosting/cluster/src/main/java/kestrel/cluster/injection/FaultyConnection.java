@@ -93,6 +93,11 @@ final class FaultyConnection implements Connection, Connection.Listener {
     }
 
     @Override
+    public void carryClients(int senders) {
+        socket().carryClients(senders);
+    }
+
+    @Override
     public long unsentBytes() {
         return socket().unsentBytes() + Math.max(0, out.bytes - WINDOW_BYTES);
     }

@@ -99,6 +99,16 @@ public final class Receipts {
         }
     }
 
+    /** For the next {@link #fetch}: a receipt that will be finished. */
+    public void expectPending(long account, long id) {
+        ring.expectPending(account, id);
+    }
+
+    /** Lets the first loads of the next {@link #fetch} overlap with others. More may be expected in between. */
+    public void startFetch() {
+        ring.startFetch();
+    }
+
     /** Pulls what is expected into the processor's cache. */
     public void fetch(boolean forDecisions) {
         ring.fetch();

@@ -41,6 +41,7 @@ final class RingIndex {
     private final long[] fetched = new long[expected.length];
     private final long[] displaced = new long[SEGMENT_BUCKETS * ENTRIES];
     private int expectedCount;
+    private int startedCount;
     private int segments = 1;
     private int highBit = 1;
 
@@ -80,13 +81,22 @@ final class RingIndex {
             for (int i = 0; i < ENTRIES; i++) {
                 long entry = field(row, i);
                 if (entry == 0 || offsetOf(entry) >= length) {
-                    buckets.set(bucket, i, (long) hash << Integer.SIZE | (place & LOW_HALF));
+                    buckets.set(bucket, i, entry(hash, place));
                     return;
                 }
             }
             buckets.set(bucket, OVERFLOW, Math.max(field(row, OVERFLOW), place + 1));
         }
         throw Invariant.broken("the index of receipts has room");
+    }
+
+    static long entry(int hash, long place) {
+        return (long) hash << Integer.SIZE | (place & LOW_HALF);
+    }
+
+    /** The place in an {@link #entry}, or {@link #NOWHERE} if that has lapsed or is of another hash. */
+    long placeIn(long entry, int hash) {
+        return (int) (entry >> Integer.SIZE) == hash && hasLapsed(entry) == 0 ? start + offsetOf(entry) : NOWHERE;
     }
 
     /** False only if {@link #find} would find nothing. Nearly every id is new, so this is all that most searches take. */
@@ -131,9 +141,15 @@ final class RingIndex {
     }
 
     /** Pulls the expected buckets into the processor's cache, so that the misses overlap. */
+    void startFetch() {
+        System.arraycopy(expected, startedCount, fetched, 0, expectedCount - startedCount);
+        touched += buckets.fetch(fetched, expectedCount - startedCount);
+        startedCount = expectedCount;
+    }
+
+    /** The same for those that have been expected since, and then for the buckets that any of them lead to. */
     void fetch() {
-        System.arraycopy(expected, 0, fetched, 0, expectedCount);
-        touched += buckets.fetch(fetched, expectedCount);
+        startFetch();
         // Up to a fifth are full, and lead to the next.
         int full = 0;
         for (int i = 0; i < expectedCount; i++) {
@@ -142,6 +158,7 @@ final class RingIndex {
         }
         touched += buckets.fetch(fetched, full);
         expectedCount = 0;
+        startedCount = 0;
     }
 
     /** Nearly every entry keeps its bucket's number within the segment. Those that had overflowed are added again, and then seldom do. */

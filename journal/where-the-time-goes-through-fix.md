@@ -83,3 +83,6 @@ In the collapse, a gateway called itself degraded because its own threads had ta
 
 One API alone filled the two gateways at 435,000 a second through WebSocket (356238471), where the decider was 77% busy, and at 70,000 through HTTP (717925541). Both runs were ended before their closing checks.
 `init --rate` allows a gateway 70 to 80% of those rates and of FIX's.
+
+At `c5c18c418`, with a cheaper FIX path, a gateway that compiles sooner, and its loop ahead of its API threads, FIX first carried the whole rate, at 80 / 1,323 (238800849).
+All APIs were calm before the fault, but the survivor answered 210,000 a second, and the gateway's return brought no relief (385586045). Both runs were on quiet machines, and were ended before their closing checks.

@@ -28,8 +28,6 @@ import kestrel.pipeline.spec.Endpoints;
 import kestrel.platform.Address;
 import kestrel.protocol.Action;
 import kestrel.protocol.Request;
-import kestrel.protocol.Side;
-import kestrel.protocol.TimeInForce;
 import kestrel.protocol.client.Accounts;
 import kestrel.protocol.funds.Balance;
 import org.jspecify.annotations.Nullable;
@@ -337,12 +335,7 @@ final class FixClient implements ApiClient {
     private void write(Sent sent, boolean again) {
         Request request = sent.open.request;
         Markets markets = entrance.markets;
-        String type = switch (request.action) {
-            case NEW -> "D";
-            case CANCEL -> "F";
-            case REPLACE -> "G";
-            default -> throw new IllegalArgumentException("the FIX client does not send " + request.action);
-        };
+        String type = FixTerms.typeOf(request);
         wire.begin(name, Kestrel.TRADING_COMP_ID, type, sent.seq, again ? System.currentTimeMillis() : sent.millis);
         if (again) {
             wire.put(FIX44Tags.PossDupFlag, 'Y').putTime(FIX44Tags.OrigSendingTime, sent.millis);
@@ -350,28 +343,12 @@ final class FixClient implements ApiClient {
         wire.put(FIX44Tags.Account, request.account)
                 .put(FIX44Tags.ClOrdID, ids.name(request.clientOrderId, request.order()));
         wire.put(FIX44Tags.Symbol, markets.pair(request.pair).name()).putTime(FIX44Tags.TransactTime, sent.millis);
-        if (request.action == Action.NEW) {
-            wire.put(FIX44Tags.Side, request.side == Side.BUY ? '1' : '2')
-                    .put(FIX44Tags.TimeInForce, "1341".charAt(request.tif.ordinal()));
-        } else if (ids.isOwn(request.target)) {
+        if (request.action != Action.NEW && ids.isOwn(request.target)) {
             wire.put(FIX44Tags.OrigClOrdID, ids.name(request.target, request.target));
-        } else {
+        } else if (request.action != Action.NEW) {
             wire.put(FIX44Tags.OrderID, request.target);
         }
-        if (request.action != Action.CANCEL) {
-            wire.put(FIX44Tags.OrderQty, request.quantity, markets.lotSize(request.pair))
-                    .put(FIX44Tags.OrdType, request.market ? '1' : '2');
-        }
-        if (request.price != 0) {
-            wire.put(FIX44Tags.Price, request.price, markets.tickSize(request.pair));
-        }
-        if (request.maxSpend != 0) {
-            wire.put(
-                    FIX44Tags.CashOrderQty,
-                    request.maxSpend,
-                    markets.unitSize(markets.pair(request.pair).quote()));
-        }
-        send(request.tif == TimeInForce.POST_ONLY ? wire.put(FIX44Tags.ExecInst, '6') : wire);
+        send(FixTerms.put(request, markets, wire));
     }
 
     private void testRequest(String id) {

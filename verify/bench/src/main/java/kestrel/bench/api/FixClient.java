@@ -9,7 +9,6 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import java.nio.ByteBuffer;
-import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -41,8 +40,6 @@ final class FixClient implements ApiClient {
     /** The gateway starts on a burst while the rest is written. */
     private static final int BYTES_PER_WRITE = 8 << 10;
 
-    private record Sent(long seq, long millis, Open open) {}
-
     private final ApiEndpoints entrance;
     private final ClientContext seat;
     private final List<Address> addresses;
@@ -51,7 +48,6 @@ final class FixClient implements ApiClient {
     private final OpenRequests requests;
     private final ClOrdIds ids;
     private final FixReports reports;
-    private final ArrayDeque<Sent> unanswered = new ArrayDeque<>();
     private final CompletableFuture<Boolean> whenReady = new CompletableFuture<>();
     private final Map<String, CompletableFuture<Boolean>> syncs = new LinkedHashMap<>();
     private final SilenceWatch silence = new SilenceWatch();
@@ -100,16 +96,13 @@ final class FixClient implements ApiClient {
         if (open == null) {
             return false;
         }
-        while (!unanswered.isEmpty() && unanswered.element().open.answered) {
-            unanswered.remove();
-        }
         if (request.action == Action.NEW) {
             ids.onPlaced(request.clientOrderId);
         }
-        Sent sent = new Sent(nextOut++, System.currentTimeMillis(), open);
-        unanswered.add(sent);
+        open.seq = nextOut++;
+        open.sentMillis = System.currentTimeMillis();
         if (loggedOn) {
-            write(sent, false);
+            write(open, false);
         }
         return true;
     }
@@ -286,11 +279,10 @@ final class FixClient implements ApiClient {
     /** Only a cancel or replace may be answered so, when its order's status cannot be had. */
     private Request changeThatIsDenied(Fields reject) {
         long seq = reject.number(FIX44Tags.RefSeqNum, 0, Long.MAX_VALUE);
-        return unanswered.stream()
-                .filter(sent -> sent.seq == seq && sent.open.request.action != Action.NEW)
+        return requests.unanswered()
+                .filter(sent -> sent.seq == seq && sent.request.action != Action.NEW)
                 .findFirst()
                 .orElseThrow(() -> unexpected(reject))
-                .open
                 .request;
     }
 
@@ -308,8 +300,8 @@ final class FixClient implements ApiClient {
 
     private void resend(long first) {
         long next = first;
-        for (Sent sent : unanswered) {
-            if (sent.seq >= next && !sent.open.answered) {
+        for (Open sent : requests.unanswered().toList()) {
+            if (sent.seq >= next) {
                 fillGap(next, sent.seq);
                 write(sent, true);
                 next = sent.seq + 1;
@@ -332,17 +324,17 @@ final class FixClient implements ApiClient {
         }
     }
 
-    private void write(Sent sent, boolean again) {
-        Request request = sent.open.request;
+    private void write(Open sent, boolean again) {
+        Request request = sent.request;
         Markets markets = entrance.markets;
         String type = FixTerms.typeOf(request);
-        wire.begin(name, Kestrel.TRADING_COMP_ID, type, sent.seq, again ? System.currentTimeMillis() : sent.millis);
+        wire.begin(name, Kestrel.TRADING_COMP_ID, type, sent.seq, again ? System.currentTimeMillis() : sent.sentMillis);
         if (again) {
-            wire.put(FIX44Tags.PossDupFlag, 'Y').putTime(FIX44Tags.OrigSendingTime, sent.millis);
+            wire.put(FIX44Tags.PossDupFlag, 'Y').putTime(FIX44Tags.OrigSendingTime, sent.sentMillis);
         }
         wire.put(FIX44Tags.Account, request.account)
                 .put(FIX44Tags.ClOrdID, ids.name(request.clientOrderId, request.order()));
-        wire.put(FIX44Tags.Symbol, markets.pair(request.pair).name()).putTime(FIX44Tags.TransactTime, sent.millis);
+        wire.put(FIX44Tags.Symbol, markets.pair(request.pair).name()).putTime(FIX44Tags.TransactTime, sent.sentMillis);
         if (request.action != Action.NEW && ids.isOwn(request.target)) {
             wire.put(FIX44Tags.OrigClOrdID, ids.name(request.target, request.target));
         } else if (request.action != Action.NEW) {

@@ -3,7 +3,6 @@ package kestrel.fix;
 import com.paritytrading.philadelphia.fix44.FIX44MsgTypes;
 import com.paritytrading.philadelphia.fix44.FIX44Tags;
 import java.nio.ByteBuffer;
-import java.nio.charset.StandardCharsets;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
@@ -44,8 +43,6 @@ final class Inbound {
     private final Shapes shapes;
     private final Listener listener;
     private final NavigableMap<Long, byte[]> early = new TreeMap<>();
-    private final byte[] firm;
-    private final byte[] venue;
     private long runMicros;
     private int earlyBytes;
     private long expected;
@@ -78,8 +75,6 @@ final class Inbound {
         this.store = store;
         this.outbound = outbound;
         this.listener = listener;
-        firm = logon.firm().getBytes(StandardCharsets.ISO_8859_1);
-        venue = logon.venue().getBytes(StandardCharsets.ISO_8859_1);
         expected = store.incoming.decidedSeq() + 1;
         if (logon.seq() == expected) {
             expected++;
@@ -200,8 +195,8 @@ final class Inbound {
     boolean onUsual(UsualMessage message, UsualRequests requests) {
         boolean isTaken = message.seq == expected
                 && message.seq <= Logon.MAX_SEQ
-                && message.is(UsualMessage.SENDER, firm)
-                && message.is(UsualMessage.TARGET, venue)
+                && message.is(UsualMessage.SENDER, logon.firm())
+                && message.is(UsualMessage.TARGET, logon.venue())
                 && Math.abs(runMicros - message.sentMicros) <= Logon.MAX_SKEW_MICROS
                 && !store.incoming.isAnswered(message.seq)
                 && requests.take(message);

@@ -23,6 +23,7 @@ import kestrel.protocol.UnlistedPair;
 final class Terms {
     private static final char GOOD_TILL_DATE = '6';
     private static final char UNSTATED = 0;
+    private static final SelfTrade[] SELF_TRADES = SelfTrade.values();
 
     private record Amounts(Fields message) implements TermsReader.Stated {
         @Override
@@ -161,8 +162,12 @@ final class Terms {
 
     private static SelfTrade selfTradeOf(Fields message) {
         return message.has(Kestrel.SELF_TRADE)
-                ? SelfTrade.values()[message.choice(Kestrel.SELF_TRADE, "123") - '1']
+                ? selfTradeOf(message.choice(Kestrel.SELF_TRADE, "123"))
                 : SelfTrade.CANCEL_TAKER;
+    }
+
+    static SelfTrade selfTradeOf(char code) {
+        return SELF_TRADES[code - '1'];
     }
 
     private static boolean trailsInBps(Fields message) {

@@ -103,7 +103,7 @@ final class UsualRequests {
             return false;
         }
         order.limit(account, id, market.pair().id(), sideOf(side), Terms.timeInForce(time, instruction == '6'), 0, 0);
-        if (!readAmounts(message, market, order)) {
+        if (!readTerms(message, market, order)) {
             return false;
         }
         orders.putSent(order.withNameCheck(name.nameCheck()), name, message.seq);
@@ -151,7 +151,7 @@ final class UsualRequests {
                 || (instruction != ABSENT && instruction != '6')
                 || replace.clientOrderId == replace.target
                 || orders.isInUse(account, replace.clientOrderId)
-                || !readAmounts(message, market, replace)) {
+                || !readTerms(message, market, replace)) {
             return false;
         }
         int row = side == ABSENT && instruction == ABSENT ? NONE : orders.findOpenOrOnItsWay(account, replace.target);
@@ -167,11 +167,19 @@ final class UsualRequests {
         return true;
     }
 
-    /** Returns whether they are a limit order's, and the venue has nothing against them. */
-    private boolean readAmounts(UsualMessage message, Symbols.Market market, Request request) {
+    /** Reads what an order and a replace have in common. Returns whether those are a limit order's terms, and the venue has nothing against them. */
+    private boolean readTerms(UsualMessage message, Symbols.Market market, Request request) {
+        char selfTrade = message.code(UsualMessage.SELF_TRADE);
+        if (selfTrade >= '1' && selfTrade <= '3') {
+            request.withSelfTrade(Terms.selfTradeOf(selfTrade));
+        } else if (selfTrade != ABSENT) {
+            return false;
+        }
         request.price = message.count(UsualMessage.PRICE, market.tick(), amount);
         request.quantity = message.count(UsualMessage.QUANTITY, market.lot(), amount);
-        return message.code(UsualMessage.ORD_TYPE) == '2' && TermsCheck.faultInTerms(request, market.pair()) == null;
+        return message.code(UsualMessage.ORD_TYPE) == '2'
+                && (!message.has(UsualMessage.CURRENCY) || message.is(UsualMessage.CURRENCY, market.base()))
+                && TermsCheck.faultInTerms(request, market.pair()) == null;
     }
 
     private static Side sideOf(char code) {

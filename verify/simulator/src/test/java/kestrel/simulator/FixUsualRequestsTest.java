@@ -91,7 +91,7 @@ class FixUsualRequestsTest {
                     + field(37, "", "NONE", target.name, recent().name, "7.B.9", "0");
             String stated = field(54, random.nextBoolean() ? side : "", "1", "2", "7");
             return kind == 2
-                    ? "35=F" + common + naming + stated + field(38, "", "5", "five")
+                    ? "35=F" + common + naming + stated + field(38, "", "5", "five") + field(9003, "", "2", "x")
                     : "35=G" + common + naming + stated + terms();
         }
 
@@ -101,6 +101,8 @@ class FixUsualRequestsTest {
                     + field(44, oneOf("99", "100", "101."), "", "0", "99.5", "+99", "9".repeat(18))
                     + field(59, oneOf("", "1"), "0", "3", "3", "4", "6")
                     + field(18, random.nextInt(6) == 0 ? "6" : "", "6", "G")
+                    + field(15, oneOf("", "X"), "Y", "x")
+                    + field(9003, oneOf("", "", "1", "2"), "3", "4", "11")
                     + field(167, random.nextInt(6) == 0 ? "FOR" : "", "FUT");
         }
 

@@ -14,8 +14,8 @@ public final class Symbols {
     /** A name of up to two words is told by its first and last eight characters and its length. */
     private static final int MAX_CACHED_CHARS = 2 * Long.BYTES;
 
-    /** A listed pair, with its grid. */
-    public record Market(Pair pair, Step tick, Step lot, long head, long tail, int length, long generation) {}
+    /** A listed pair, with its grid and the name of its base asset. */
+    public record Market(Pair pair, Step tick, Step lot, String base, long head, long tail, int length, long generation) {}
 
     private final @Nullable Market[] cached = new Market[1 << PLACE_BITS];
     private @Nullable Markets listed;
@@ -47,8 +47,9 @@ public final class Symbols {
         if (UnlistedPair.isCode(pair)) {
             return null;
         }
+        String base = markets.asset(markets.pair(pair).base()).name();
         Market found = new Market(
-                markets.pair(pair), markets.tickSize(pair), markets.lotSize(pair), head, tail, length, generation);
+                markets.pair(pair), markets.tickSize(pair), markets.lotSize(pair), base, head, tail, length, generation);
         cached[place] = length <= MAX_CACHED_CHARS ? found : known;
         return found;
     }

@@ -28,7 +28,9 @@ public final class UsualMessage {
     public static final int PRICE = 12;
     public static final int TIME_IN_FORCE = 13;
     public static final int EXEC_INST = 14;
-    private static final int PARTS = 15;
+    public static final int CURRENCY = 15;
+    public static final int SELF_TRADE = 16;
+    private static final int PARTS = 17;
 
     /** In place of a part, for a field that needs only to be valid. */
     static final int NO_PART = -1;
@@ -86,6 +88,8 @@ public final class UsualMessage {
             case FIX44Tags.Price -> isCancel ? NO_PART : PRICE;
             case FIX44Tags.TimeInForce -> isCancel ? NO_PART : TIME_IN_FORCE;
             case FIX44Tags.ExecInst -> isCancel ? NO_PART : EXEC_INST;
+            case FIX44Tags.Currency -> isCancel ? NO_PART : CURRENCY;
+            case Kestrel.SELF_TRADE -> isCancel ? NO_PART : SELF_TRADE;
             default -> Support.idleValues(type, tag) == null ? UNUSUAL : NO_PART;
         };
     }
@@ -139,12 +143,8 @@ public final class UsualMessage {
         return bounds[2 * part + 1];
     }
 
-    public boolean is(int part, byte[] text) {
-        boolean same = has(part) && length(part) == text.length;
-        for (int at = 0, from = offset(part); same && at < text.length; at++) {
-            same = bytes[from + at] == text[at];
-        }
-        return same;
+    public boolean is(int part, String text) {
+        return has(part) && value(part).is(text);
     }
 
     /** The part's one character, or {@link #ABSENT}, or else a character that no byte stands for. */

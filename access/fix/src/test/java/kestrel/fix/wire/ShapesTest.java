@@ -150,7 +150,7 @@ class ShapesTest {
         return fields.isValidated();
     }
 
-    private static ByteBuffer frame(String message) {
+    static ByteBuffer frame(String message) {
         String body = message.replace('|', '\u0001') + '\u0001';
         String head = "8=FIX.4.4\u00019=" + body.length() + '\u0001' + body;
         String trailer =

@@ -427,7 +427,7 @@ final class MessageStore {
 
     private void write(Execution report, long seq, long madeMillis) {
         // Public ids came with the same rules as the short records.
-        if (context.hasPublicIds() && (baseline == null || seq - baseline.seq() >= Baseline.MESSAGES)) {
+        if ((baseline == null || seq - baseline.seq() >= Baseline.MESSAGES) && context.hasPublicIds()) {
             Baseline next = new Baseline(seq, madeMillis, new ClOrdId().set(report.order.label));
             next.write(sessionStore.begin(SessionStoreRecord.BASELINE));
             sessionStore.finish();

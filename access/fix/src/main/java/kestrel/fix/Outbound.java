@@ -2,6 +2,7 @@ package kestrel.fix;
 
 import com.paritytrading.philadelphia.fix44.FIX44Tags;
 import io.netty.buffer.ByteBuf;
+import kestrel.client.Markets;
 import kestrel.fix.wire.Wire;
 
 /**
@@ -21,6 +22,9 @@ final class Outbound {
     private final SessionStore sessionStore;
     private final Delivery delivery;
     private final StoreReader unsent;
+    /** As of the write that is being made. */
+    private Markets markets;
+
     private long sentSeq;
     /** The number of the next message to send for the first time. */
     private long nextSeq;
@@ -39,6 +43,7 @@ final class Outbound {
         this.logon = logon;
         sessionStore = store.sessionStore;
         delivery = store.delivery;
+        markets = context.markets();
         nextSeq = firstSeq;
         unsent = new StoreReader(sessionStore, sessionStore.end());
         resent = new StoreReader(sessionStore, sessionStore.start());
@@ -107,6 +112,7 @@ final class Outbound {
 
     private void write(ClientSocket socket) {
         long nowMillis = connection.nowMillis();
+        markets = context.markets();
         ByteBuf out = socket.buffer(BYTES_PER_WRITE + BYTES_PER_WRITE / 8);
         for (int left = RECORDS_PER_WRITE; left > 0 && hasWork() && out.readableBytes() < BYTES_PER_WRITE; left--) {
             if (isResending()) {
@@ -177,7 +183,7 @@ final class Outbound {
             wire.put(FIX44Tags.PossDupFlag, 'Y').putTime(FIX44Tags.OrigSendingTime, Math.min(madeMillis, nowMillis));
         }
         if (isReport) {
-            message.execution().render(wire, context.markets(), madeMillis);
+            message.execution().render(wire, markets, madeMillis);
             if (logon.isDropCopy()) {
                 wire.put(FIX44Tags.CopyMsgIndicator, 'Y');
             }

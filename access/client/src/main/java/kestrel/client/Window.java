@@ -54,9 +54,11 @@ final class Window {
 
     private static final State[] STATES = State.values();
 
+    private static final Slot FREE = new Slot();
     private final int maxCapacity;
     private final Map<Long, Slot> aside = new TreeMap<>();
-    private Slot[] ring = {new Slot(), new Slot()};
+    private Slot[] ring = {FREE, FREE};
+ static final Slot FREE0 = null; final java.util.ArrayDeque<Slot> closed = new java.util.ArrayDeque<>(), spares = new java.util.ArrayDeque<>();
     private long next = 1;
     private long answeredUpTo;
     private int open;
@@ -120,14 +122,7 @@ final class Window {
 
     /** A closed slot would keep its fields alive until it is reused, for every young collection to copy. */
     void releaseOptions() {
-        for (; releasedUpTo >= 0 && releasedUpTo + 1 < next; releasedUpTo++) {
-            Slot slot = ring[index(releasedUpTo + 1)];
-            if (slot.state == State.CLOSED) {
-                slot.request.withFields(Fields.NONE);
-            } else if (slot.request.number == releasedUpTo + 1) {
-                return;
-            }
-        }
+        while (!closed.isEmpty()) { Slot s = closed.remove(); s.request.withFields(Fields.NONE); if (spares.size() < 8192) spares.push(s); }
     }
 
     /** Leaves numbers that an earlier run of the session used. */
@@ -160,7 +155,8 @@ final class Window {
         open--;
         if (ring[index(slot.request.number)] != slot) {
             aside.remove(slot.request.number);
-        }
+        } else ring[index(slot.request.number)] = FREE;
+        closed.add(slot);
     }
 
     /** In order of number. */
@@ -217,10 +213,11 @@ final class Window {
                 return false;
             } else {
                 aside.put(slot.request.number, slot);
-                ring[index(number)] = new Slot();
+                ring[index(number)] = FREE;
             }
             slot = ring[index(number)];
         }
+        slot = spares.isEmpty() ? new Slot() : spares.pop(); ring[index(number)] = slot;
         slot.request.copyFrom(request).number = number;
         slot.tag = tag;
         slot.removals = 0;
@@ -238,7 +235,7 @@ final class Window {
         for (int i = 0; i < old.length; i++) {
             int place = old[i].state == State.CLOSED ? i : index(old[i].request.number);
             ring[place] = old[i];
-            ring[place ^ old.length] = new Slot();
+            ring[place ^ old.length] = FREE;
         }
     }
 
@@ -250,7 +247,7 @@ final class Window {
             List<Slot> slots = openSlots();
             if (slots.isEmpty() || next - slots.getFirst().request.number < capacity) {
                 ring = new Slot[capacity];
-                Arrays.setAll(ring, _ -> new Slot());
+                Arrays.setAll(ring, _ -> FREE);
                 slots.forEach(slot -> ring[index(slot.request.number)] = slot);
                 aside.clear();
             }

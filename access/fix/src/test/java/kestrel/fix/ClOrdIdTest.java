@@ -64,6 +64,7 @@ class ClOrdIdTest {
             shared++;
         }
         Encoder out = new Encoder();
-        return (shared == text.length() ? out.u8(shared) : out.u8(shared | 0x80).ascii(text.substring(shared))).toArray();
+        return (shared == text.length() ? out.u8(shared) : out.u8(shared | 0x80).ascii(text.substring(shared)))
+                .toArray();
     }
 }

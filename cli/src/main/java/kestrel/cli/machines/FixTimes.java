@@ -60,7 +60,8 @@ public final class FixTimes {
         }
         try (var tape = new DataOutputStream(new BufferedOutputStream(Files.newOutputStream(Path.of(args[0]))))) {
             TapedFirm.Names names = TapedFirm.Names.valueOf(args[2].toUpperCase(Locale.ROOT));
-            new FixTimes().record(tape, Workload.parse(args[1]), names, Integer.parseInt(args[3]), Long.parseLong(args[4]));
+            new FixTimes()
+                    .record(tape, Workload.parse(args[1]), names, Integer.parseInt(args[3]), Long.parseLong(args[4]));
         }
     }
 
@@ -115,7 +116,8 @@ public final class FixTimes {
         ThreadMXBean meter = (ThreadMXBean) ManagementFactory.getThreadMXBean();
         byte[] frame = new byte[MAX_FRAME_BYTES];
         try (FileChannel channel = FileChannel.open(file)) {
-            ByteBuffer tape = channel.map(FileChannel.MapMode.READ_ONLY, 0, channel.size()).load();
+            ByteBuffer tape = channel.map(FileChannel.MapMode.READ_ONLY, 0, channel.size())
+                    .load();
             for (int pass = 0; pass < WARMING_PASSES + TIMED_PASSES; pass++) {
                 TapedThread thread = new TapedThread(LISTING, System::nanoTime);
                 long first = playUpTo(REQUESTS / 3, tape.rewind(), thread, frame);
@@ -147,6 +149,7 @@ public final class FixTimes {
     }
 
     private static String digestsOf(TapedThread thread) {
-        return "digests %08x to firms, %08x to the venue".formatted(thread.toFirms.getValue(), thread.toVenue.getValue());
+        return "digests %08x to firms, %08x to the venue"
+                .formatted(thread.toFirms.getValue(), thread.toVenue.getValue());
     }
 }

@@ -6,10 +6,10 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
-import java.util.concurrent.CompletableFuture;
 import kestrel.client.Client;
 import kestrel.client.TransferBatch;
 import kestrel.pipeline.spec.ClusterSpec;
@@ -73,7 +73,8 @@ public final class FixRecording {
      */
     public TapedThread run(Function<Platform, Agent> firms, LongSupplier sent, long requests, Duration turn) {
         var _ = world.host(TapedThread.HOST).<Agent>start(platform -> {
-            thread.dialer = (link, address) -> link.simulated = platform.network().connect(address, new Tap(link));
+            thread.dialer =
+                    (link, address) -> link.simulated = platform.network().connect(address, new Tap(link));
             platform.network().listen(ADDRESS, () -> new Tap(null));
             return nowNanos -> step(nowNanos, sent.getAsLong(), turn);
         });

@@ -15,7 +15,8 @@ public final class Symbols {
     private static final int MAX_CACHED_CHARS = 2 * Long.BYTES;
 
     /** A listed pair, with its grid and the name of its base asset. */
-    public record Market(Pair pair, Step tick, Step lot, String base, long head, long tail, int length, long generation) {}
+    public record Market(
+            Pair pair, Step tick, Step lot, String base, long head, long tail, int length, long generation) {}
 
     private final @Nullable Market[] cached = new Market[1 << PLACE_BITS];
     private @Nullable Markets listed;
@@ -49,7 +50,14 @@ public final class Symbols {
         }
         String base = markets.asset(markets.pair(pair).base()).name();
         Market found = new Market(
-                markets.pair(pair), markets.tickSize(pair), markets.lotSize(pair), base, head, tail, length, generation);
+                markets.pair(pair),
+                markets.tickSize(pair),
+                markets.lotSize(pair),
+                base,
+                head,
+                tail,
+                length,
+                generation);
         cached[place] = length <= MAX_CACHED_CHARS ? found : known;
         return found;
     }

@@ -20,7 +20,8 @@ class UsualRunTest {
 
     @Test
     void anEnginesOrdinaryFieldsLeaveAMessageUsual() {
-        for (String more : new String[] {"", "|15=BTC", "|9003=2", "|167=FOR", "|453=1|448=T1|447=D|452=11", "|7928=algo"}) {
+        for (String more :
+                new String[] {"", "|15=BTC", "|9003=2", "|167=FOR", "|453=1|448=T1|447=D|452=11", "|7928=algo"}) {
             assertThat(isUsual(ORDER + more)).as(more).isTrue();
         }
         assertThat(isUsual(ORDER.replace("|34=", "|115=KESTREL|43=N|34="))).isTrue();
@@ -28,11 +29,14 @@ class UsualRunTest {
 
     @Test
     void aFieldThatChangesTheRequestDoesNot() {
-        for (String more : new String[] {"|99=100", "|111=1", "|62=20300131-12:00:01", "|167=FUT", "|9007=Y", "|110=1"}) {
+        for (String more :
+                new String[] {"|99=100", "|111=1", "|62=20300131-12:00:01", "|167=FUT", "|9007=Y", "|110=1"}) {
             assertThat(isUsual(ORDER + more)).as(more).isFalse();
         }
         for (String header : new String[] {"|43=Y", "|97=Y", "|128=KESTREL"}) {
-            assertThat(isUsual(ORDER.replace("|34=", header + "|34="))).as(header).isFalse();
+            assertThat(isUsual(ORDER.replace("|34=", header + "|34=")))
+                    .as(header)
+                    .isFalse();
         }
     }
 
@@ -44,7 +48,9 @@ class UsualRunTest {
             assertThat(sizeOfRunWith(Arrays.copyOf(second, length))).isEqualTo(1);
             byte[] garbled = second.clone();
             garbled[length]++;
-            assertThat(sizeOfRunWith(garbled)).as(new String(garbled, ISO_8859_1)).isEqualTo(1);
+            assertThat(sizeOfRunWith(garbled))
+                    .as(new String(garbled, ISO_8859_1))
+                    .isEqualTo(1);
         }
         assertThat(sizeOfRunWith(second)).isEqualTo(2);
         assertThat(run.get(1).id).isEqualTo(TextIds.of("second"));

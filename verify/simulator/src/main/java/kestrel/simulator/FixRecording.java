@@ -78,7 +78,7 @@ public final class FixRecording {
             platform.network().listen(ADDRESS, () -> new Tap(null));
             return nowNanos -> step(nowNanos, sent.getAsLong(), turn);
         });
-        var _ = world.host("firms").start(firms::apply);
+        var _ = world.host("firms").start(firms);
         await(() -> sent.getAsLong() >= requests);
         return thread;
     }

@@ -12,6 +12,12 @@ import kestrel.protocol.Encoder;
  * @param connections that are in use, its APIs' sessions included
  */
 record Standing(BitSet reached, long servingNanos, long connections) {
+    /**
+     * By then its {@link Tail} reaches back to where a saturated gateway's clients are. Those that come sooner make it read everybody's
+     * entries from the shards again, while its code is still cold.
+     */
+    static final long SETTLED_NANOS = 5_000_000_000L;
+
     static Standing unfit() {
         return new Standing(new BitSet(), 0, 0);
     }
@@ -33,6 +39,7 @@ record Standing(BitSet reached, long servingNanos, long connections) {
     /** Whether it could serve the other's clients as well, and has clearly fewer. */
     boolean hasRoomBeside(Standing other) {
         return !reached.isEmpty()
+                && servingNanos >= SETTLED_NANOS
                 && other.reached.stream().allMatch(reached::get)
                 && 4 * connections < 3 * other.connections;
     }

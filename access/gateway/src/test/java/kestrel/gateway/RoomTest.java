@@ -16,6 +16,7 @@ class RoomTest {
 
     RoomTest() {
         connect(0, 4);
+        rig.run(6000);
     }
 
     @Test
@@ -24,7 +25,9 @@ class RoomTest {
         rig.run(5000);
         rig.startGateway(1);
         rig.run(1750);
-        assertThat(room()).singleElement().matches(serving -> serving.toMillis() / 500 == 3);
+        assertThat(room()).as("while its tail is short").isEmpty();
+        rig.run(5000);
+        assertThat(room()).singleElement().matches(serving -> serving.toMillis() / 500 == 13);
     }
 
     @Test

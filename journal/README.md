@@ -105,6 +105,7 @@ Why Kestrel is as it is: each problem, the options tried, and the wrong guesses.
 | [Settlement sees less](settlement-sees-less.md) | How does one thread settle for millions of requests a second? |
 | [Warming up](warm-up.md) | How is the first order as fast as the rest? |
 | [Lean loops](lean-loops.md) | What does a turn cost, and which packets and wake-ups can go? |
+| [Sharing a disk](sharing-a-disk.md) | How does background work keep out of the funds log's way, across processes, with no endless backlog? |
 | [Every hop, and the disk's tail](hops-and-the-disk.md) | Where does a request's time go, and what holds up a sync? |
 | [Shared memory, and loops that stay awake](shared-memory-links.md) | What do hops on one host cost, and is there a quicker way to sync? |
 | [Waits on one host](one-host-waits.md) | Where do the typical request and the slowest wait, and does the order of a turn matter? |

@@ -5,7 +5,7 @@ import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Has one background thread give way to the funds logs on a {@link SharedDevice}. Before each piece it waits for a seat, and for a while
+ * Has one background thread give way to the funds logs on a {@link SharedDevice}. Before each piece it waits for the seat, and for a while
  * after a log's slow sync. It pays for that with time that it has spent away from the device, so a thread with a backlog soon ceases
  * to wait, and nothing that a log does can make a backlog endless. See journal/sharing-a-disk.md.
  */
@@ -31,7 +31,7 @@ final class DeviceTurns {
     private long leftAtNanos;
     private long askedAtNanos;
     private long enteredAtNanos;
-    private int seat = SharedDevice.NO_SEAT;
+    private boolean hasSeat;
     private @Nullable SharedDevice device;
 
     DeviceTurns(String threadName, long nowNanos) {
@@ -65,8 +65,8 @@ final class DeviceTurns {
         long mayWaitNanos = Math.min(creditNanos, SharedDevice.LONGEST_NANOS) - waitedNanos;
         if (device != null && device.hasBusyLog(nowNanos)) {
             long restNanos = device.restNanos(nowNanos);
-            seat = restNanos == 0 ? device.takeSeat(nowNanos) : SharedDevice.NO_SEAT;
-            if (seat == SharedDevice.NO_SEAT && mayWaitNanos > 0) {
+            hasSeat = restNanos == 0 && device.takeSeat(nowNanos);
+            if (!hasSeat && mayWaitNanos > 0) {
                 return Math.min(mayWaitNanos, Math.max(restNanos, POLL_NANOS));
             }
         }
@@ -76,10 +76,10 @@ final class DeviceTurns {
     }
 
     void leave(long nowNanos) {
-        if (device != null && seat != SharedDevice.NO_SEAT) {
-            device.leaveSeat(seat, enteredAtNanos);
+        if (device != null && hasSeat) {
+            device.leaveSeat(enteredAtNanos);
         }
-        seat = SharedDevice.NO_SEAT;
+        hasSeat = false;
         leftAtNanos = nowNanos;
     }
 }

@@ -15,20 +15,16 @@ import java.util.Set;
 
 /**
  * What one user's processes tell each other of a device: whether a funds log is busy there, whether its syncs have just been slow, and
- * who has one of the seats from which background work may use it. Each of these is a time at which it lapses, so a process that is
+ * whether the one seat is taken from which background work may use it. Each of these is a time at which it lapses, so a process that is
  * paused or dies holds nothing for long. They are only hints, and no value can do more than change the pace of background work.
  */
 final class SharedDevice {
-    static final int NO_SEAT = -1;
-    /** With one, the device would stand idle between two pieces. */
-    static final int SEATS = 2;
-
     static final long LONGEST_NANOS = 25_000_000;
     static final int BYTES = 64;
 
     private static final int BUSY_UNTIL = 0;
     private static final int SLOW_UNTIL = Long.BYTES;
-    private static final int FIRST_SEAT = 2 * Long.BYTES;
+    private static final int SEAT_UNTIL = 2 * Long.BYTES;
     private static final int DEVICES = 1021;
     private static final VarHandle TIME = MethodHandles.byteBufferViewVarHandle(long[].class, ByteOrder.nativeOrder());
 
@@ -90,20 +86,14 @@ final class SharedDevice {
         return left(SLOW_UNTIL, nowNanos);
     }
 
-    int takeSeat(long nowNanos) {
-        for (int seat = 0; seat < SEATS; seat++) {
-            int offset = FIRST_SEAT + seat * Long.BYTES;
-            long until = (long) TIME.getVolatile(times, offset);
-            if (timeLeft(until, nowNanos) == 0 && TIME.compareAndSet(times, offset, until, nowNanos + LONGEST_NANOS)) {
-                return seat;
-            }
-        }
-        return NO_SEAT;
+    boolean takeSeat(long nowNanos) {
+        long until = (long) TIME.getVolatile(times, SEAT_UNTIL);
+        return timeLeft(until, nowNanos) == 0 && TIME.compareAndSet(times, SEAT_UNTIL, until, nowNanos + LONGEST_NANOS);
     }
 
     /** A seat that has lapsed may be another's by now. */
-    void leaveSeat(int seat, long takenNanos) {
-        var _ = TIME.compareAndSet(times, FIRST_SEAT + seat * Long.BYTES, takenNanos + LONGEST_NANOS, 0L);
+    void leaveSeat(long takenNanos) {
+        var _ = TIME.compareAndSet(times, SEAT_UNTIL, takenNanos + LONGEST_NANOS, 0L);
     }
 
     private long left(int offset, long nowNanos) {

@@ -6,6 +6,7 @@ import org.jspecify.annotations.Nullable;
 /** Tells the slow syncs of a funds log's writer from those that are usual for its device. */
 final class SyncTimes {
     private static final int SLOW_FACTOR = 4;
+    private static final int REST_FACTOR = 3;
 
     /** The usual time settles where a quarter of the syncs are quicker. It takes some thousand syncs to follow a slow spell. */
     private static final double RISE = 1.001;
@@ -30,6 +31,6 @@ final class SyncTimes {
     /** Takes the time of a sync and of the writes before it. Returns how long background work should now stay away. */
     long restAfter(long tookNanos) {
         usualNanos = usualNanos == 0 ? tookNanos : usualNanos * (tookNanos < usualNanos ? FALL : RISE);
-        return tookNanos > SLOW_FACTOR * usualNanos ? tookNanos : 0;
+        return tookNanos > SLOW_FACTOR * usualNanos ? REST_FACTOR * tookNanos : 0;
     }
 }

@@ -25,42 +25,39 @@ class DeviceTurnsTest {
     }
 
     @Test
-    void twoPiecesAtOnceGoBesideABusyLog() {
+    void onePieceAtATimeGoesBesideABusyLog() {
         device.onLogSynced(now, 0);
         DeviceTurns first = asking("archive");
-        DeviceTurns third = asking("snapshots");
+        DeviceTurns second = asking("snapshots");
         assertThat(first.tryEnter(now)).isZero();
-        assertThat(asking("order-index").tryEnter(now)).isZero();
-        assertThat(third.tryEnter(now)).isPositive();
+        assertThat(second.tryEnter(now)).isPositive();
 
         first.leave(now);
-        assertThat(third.tryEnter(now)).isZero();
+        assertThat(second.tryEnter(now)).isZero();
     }
 
     @Test
-    void theSeatsOfProcessesThatHaveStoppedLapse() {
-        int late = device.takeSeat(now);
-        device.takeSeat(now);
+    void theSeatOfAProcessThatHasStoppedLapses() {
+        assertThat(device.takeSeat(now)).isTrue();
         long later = now + SharedDevice.LONGEST_NANOS;
-        assertThat(device.takeSeat(later - 1)).isEqualTo(SharedDevice.NO_SEAT);
-        assertThat(device.takeSeat(later)).isEqualTo(late);
-        assertThat(device.takeSeat(later)).isNotEqualTo(SharedDevice.NO_SEAT);
+        assertThat(device.takeSeat(later - 1)).isFalse();
+        assertThat(device.takeSeat(later)).isTrue();
 
-        device.leaveSeat(late, now);
-        assertThat(device.takeSeat(later)).isEqualTo(SharedDevice.NO_SEAT);
+        device.leaveSeat(now);
+        assertThat(device.takeSeat(later)).isFalse();
     }
 
     @Test
-    void aSlowSyncKeepsBackgroundWorkAwayForAsLongAgain() {
+    void aSlowSyncKeepsBackgroundWorkAwayForThreeTimesAsLong() {
         SyncTimes times = new SyncTimes();
         for (int sync = 0; sync < 1000; sync++) {
             assertThat(times.restAfter(MILLI + sync % 3 * MILLI / 2)).isZero();
         }
-        device.onLogSynced(now, times.restAfter(10 * MILLI));
+        device.onLogSynced(now, times.restAfter(6 * MILLI));
         DeviceTurns archiver = asking("archive");
 
-        assertThat(archiver.tryEnter(now)).isEqualTo(10 * MILLI);
-        assertThat(archiver.tryEnter(now + 10 * MILLI)).isZero();
+        assertThat(archiver.tryEnter(now)).isEqualTo(18 * MILLI);
+        assertThat(archiver.tryEnter(now + 18 * MILLI)).isZero();
     }
 
     @Test

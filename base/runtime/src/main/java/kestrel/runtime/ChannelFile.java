@@ -58,10 +58,15 @@ final class ChannelFile implements DiskFile {
     private int readPiece(ByteBuffer piece, long position, int wanted) throws IOException {
         PacedIo gentle = PacedIo.ofThisThread();
         if (!syncs || !gentle.applies(System.nanoTime())) {
-            return read(piece.clear().limit(Math.min(wanted, PIECE_BYTES)), position);
+            long t = System.nanoTime();
+            int n = read(piece.clear().limit(Math.min(wanted, PIECE_BYTES)), position);
+            Probe.record('R', path, t, Math.max(0, n));
+            return n;
         }
+        long t = wanted > 4200 ? Probe.enter(path) : System.nanoTime();
         PageCache.fetch(path, position, Math.min(wanted, PacedIo.PIECE_BYTES));
         int count = read(piece.clear().limit(Math.min(wanted, PacedIo.PIECE_BYTES)), position);
+        Probe.leave('r', path, t, Math.max(0, count));
         gentle.onDone(System.nanoTime());
         return count;
     }
@@ -102,9 +107,16 @@ final class ChannelFile implements DiskFile {
             piece.clear()
                     .put(bytes, offset + done, Math.min(length - done, gently ? PacedIo.PIECE_BYTES : PIECE_BYTES))
                     .flip();
+            long t = System.nanoTime();
             int count = channel.write(piece, position + done);
+            if (!gently) {
+                Probe.record('W', path, t, count);
+            }
             if (gently) {
-                if (!PageCache.writeBack(path, position + done, count)) {
+                t = Probe.enter(path);
+                boolean ok = PageCache.writeBack(path, position + done, count);
+                Probe.leave('w', path, t, count);
+                if (!ok) {
                     sync();
                 }
                 gentle.onDone(System.nanoTime());
@@ -138,7 +150,9 @@ final class ChannelFile implements DiskFile {
     public void sync() {
         try {
             if (syncs) {
+                long t = Probe.enter(path);
                 channel.force(false);
+                Probe.leave('s', path, t, 0);
             }
         } catch (IOException e) {
             forgetCached();

@@ -146,7 +146,8 @@ final class DirectFile implements DiskFile {
     private void writeFully(ByteBuffer buffer, long position) {
         try {
             while (buffer.hasRemaining()) {
-                channel.write(buffer, position + buffer.position());
+                long t = Probe.enter(path);
+                Probe.leave('w', path, t, channel.write(buffer, position + buffer.position()));
             }
         } catch (IOException e) {
             throw FolderDisk.failed("write", path, e);

@@ -359,7 +359,9 @@ public final class FolderDisk implements Disk {
 
     private static void sync(Path folder) throws IOException {
         try (FileChannel channel = FileChannel.open(folder, READ)) {
+            long t = System.nanoTime();
             channel.force(true);
+            Probe.record('f', folder, t, 0);
         }
     }
 }

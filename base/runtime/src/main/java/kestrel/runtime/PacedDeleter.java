@@ -85,7 +85,9 @@ final class PacedDeleter {
                 size -= piece;
                 freed(piece);
                 // Without the sync, the journal would gather many pieces and free them together.
+                long t = Probe.enter(Path.of("x"));
                 file.truncate(size).force(true);
+                Probe.leave('d', Path.of("x"), t, piece);
             }
         } finally {
             freed(size);

@@ -8,7 +8,7 @@ import java.util.Set;
  * of a thread's time, and one with a backlog goes at full speed for the rest.
  */
 final class PacedIo {
-    static final int PIECE_BYTES = 64 * 1024;
+    static final int PIECE_BYTES = Probe.PIECE;
 
     /** The workers beside the archive's that check and index logs while orders flow. Some of their work is waited for. */
     private static final Set<String> THREADS =
@@ -44,7 +44,7 @@ final class PacedIo {
     boolean applies(long nowNanos) {
         creditNanos = Math.min(mostCreditNanos, creditNanos + (long) ((nowNanos - earnedAtNanos) * share));
         earnedAtNanos = nowNanos;
-        return creditNanos > 0;
+        return creditNanos > 0 || (Probe.ALWAYS > 0 && mostCreditNanos > 0);
     }
 
     /** For the piece that followed the last {@link #applies}. */

@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Spares {
     static final int PIECE_BYTES = 64 * 1024;
+    private static final boolean NO_ZEROS = System.getenv("KP_NOZEROS") != null;
     private static final String SUFFIX = ".spare";
     private static final byte[] ZEROS = new byte[PIECE_BYTES];
 
@@ -46,7 +47,7 @@ final class Spares {
     }
 
     boolean needsOne() {
-        return options.prewrites() && ready.isEmpty();
+        return !NO_ZEROS && options.prewrites() && ready.isEmpty();
     }
 
     /** Takes over a segment's file, or deletes it if there are enough. */

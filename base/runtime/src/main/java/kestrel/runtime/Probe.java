@@ -16,6 +16,8 @@ final class Probe {
     static final String DIR = System.getenv("KP_DIR");
     static final int SEATS = env("KP_SEATS", 0);
     static final long LATE = env("KP_LATE_US", 0) * 1000L;
+    static final int NOJOIN = env("KP_NOJOIN", 0);
+    static final int NOLINGER = env("KP_NOLINGER", 0);
     static final int ALWAYS = env("KP_ALWAYS", 0);
     static final int PIECE = env("KP_PIECE", 64) * 1024;
     static final List<String> NAMES = List.of("log-writer", "log-upkeep", "archive", "snapshots", "log-reader", "order-index", "ledger-index", "checkpoints", "shredder");

@@ -39,7 +39,7 @@ final class ThreadWorker implements Worker {
                 if (loop.isDelivering()) {
                     T result = task.get();
                     loop.post(() -> done.accept(result));
-                    if (urgent && loop.polls()) {
+                    if (urgent && Probe.NOLINGER == 0 && loop.polls()) {
                         linger();
                     }
                 }

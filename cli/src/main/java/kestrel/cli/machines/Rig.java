@@ -12,6 +12,7 @@ import kestrel.bench.workload.TrafficPlan;
 import kestrel.bench.workload.Workload;
 import kestrel.cli.input.ListingFiles;
 import kestrel.protocol.Action;
+import kestrel.protocol.Decoder;
 import kestrel.protocol.Encoder;
 import kestrel.protocol.Key;
 import kestrel.protocol.Listing;
@@ -23,6 +24,7 @@ import kestrel.protocol.Venue;
 import kestrel.protocol.funds.Call;
 import kestrel.protocol.funds.Envelope;
 import kestrel.protocol.funds.RequestRun;
+import kestrel.protocol.funds.SessionStoreCall;
 
 /**
  * Sends {@code bench}'s traffic through one build's {@link Chain}. {@link MachineTimes} loads it once for each build, so it
@@ -34,6 +36,9 @@ public final class Rig implements IntFunction<long[]>, Supplier<String> {
     private static final int SHARDS = 40;
     private static final int SENDERS = 4;
     private static final int DEPOSITS_PER_BATCH = 3900;
+    private static final long STORE_WRITER = 1;
+    /** A store is trimmed by so much whenever it holds twice that. */
+    private static final long TRIMMED_BYTES = 4 << 20;
 
     private final Conditions conditions;
     private final Chain chain;
@@ -48,6 +53,9 @@ public final class Rig implements IntFunction<long[]>, Supplier<String> {
         Encoder message = new Encoder();
         int roomInMessage;
         long number;
+        long storedUpTo;
+        long storeStart;
+        long storeEnd;
 
         Session(int id) {
             this.id = id;
@@ -58,7 +66,8 @@ public final class Rig implements IntFunction<long[]>, Supplier<String> {
         conditions = Conditions.parse(api);
         Workload workload = Workload.parse(workloadName);
         Listing listing = ListingFiles.standard(PAIRS, 1, SHARDS);
-        chain = new Chain(new Venue(1, listing, List.of(KEY), new Placement(List.of())), conditions);
+        Venue venue = new Venue(1, listing, List.of(KEY), new Placement(List.of()));
+        chain = new Chain(venue, conditions);
         Population people = new Population(listing, accounts, PAIRS);
         List<Call.Transfers.Row> rows = new ArrayList<>();
         for (long account = 1; account <= accounts; account++) {
@@ -76,7 +85,12 @@ public final class Rig implements IntFunction<long[]>, Supplier<String> {
                     .mapToObj(Session::new)
                     .toList();
             senders.add(new Sender(new Traffic(people, people.accounts().part(i, SENDERS), plan), sessions));
-            sessions.forEach(session -> call(session.id, new Call.Attach(session.id, 1, false)));
+            for (Session session : sessions) {
+                call(session.id, new Call.Attach(session.id, 1, false));
+                if (conditions.storedBytes() > 0) {
+                    call(session.id, new SessionStoreCall.Open(1, session.id, STORE_WRITER, venue.digestOfKeys(), 0));
+                }
+            }
         }
     }
 
@@ -108,6 +122,9 @@ public final class Rig implements IntFunction<long[]>, Supplier<String> {
             first.traffic.next(next);
             Session from = first.sessions.get((int) (next.request.account % first.sessions.size()));
             if (from.roomInMessage == 0) {
+                if (conditions.storedBytes() > 0) {
+                    messages.add(nextBlock(from));
+                }
                 from.roomInMessage = conditions.run();
                 from.message = Envelope.write(from.id, KEY, new Encoder());
                 messages.add(from.message);
@@ -126,7 +143,28 @@ public final class Rig implements IntFunction<long[]>, Supplier<String> {
         chain.runBatch(messages.stream().map(Encoder::toArray).toList(), nowNanos);
     }
 
-    /** A FIX session's stored messages are left out. */
+    /** What the session stores for the requests since its last block. Funds never reads it, so zeros will do. */
+    private Encoder nextBlock(Session session) {
+        int length =
+                (int) (session.number - session.storedUpTo) * conditions.storedBytes() & -SessionStoreCall.ALIGNMENT;
+        session.storeStart += session.storeEnd - session.storeStart >= 2 * TRIMMED_BYTES ? TRIMMED_BYTES : 0;
+        Encoder message = Envelope.write(session.id, KEY, new Encoder());
+        new SessionStoreCall.Append(
+                        session.number + 2,
+                        session.id,
+                        STORE_WRITER,
+                        session.storeEnd,
+                        true,
+                        session.storeStart,
+                        false,
+                        0,
+                        Decoder.of(new byte[length]))
+                .write(message);
+        session.storedUpTo = session.number;
+        session.storeEnd += length;
+        return message;
+    }
+
     private Request asSentThroughApi(Request request) {
         return switch (conditions.api()) {
             case "binary" -> request;

@@ -60,12 +60,18 @@ final class ChannelFile implements DiskFile {
     private int readPiece(ByteBuffer piece, long position, int wanted) throws IOException {
         PacedIo gentle = PacedIo.ofThisThread();
         if (!isGentle(gentle, wanted)) {
-            return read(piece.clear().limit(Math.min(wanted, PIECE_BYTES)), position);
+            long t = System.nanoTime();
+            int n = read(piece.clear().limit(Math.min(wanted, PIECE_BYTES)), position);
+            Probe.record('R', path, t, Math.max(0, n));
+            return n;
         }
         int length = Math.min(wanted, PacedIo.PIECE_BYTES);
         int count = device.inTurn(length, () -> {
+            long t = System.nanoTime();
             PageCache.fetch(path, position, length);
-            return read(piece.clear().limit(length), position);
+            int n = read(piece.clear().limit(length), position);
+            Probe.record('r', path, t, Math.max(0, n));
+            return n;
         });
         gentle.onDone(System.nanoTime());
         return count;
@@ -112,11 +118,7 @@ final class ChannelFile implements DiskFile {
             piece.clear()
                     .put(bytes, offset + done, Math.min(length - done, gently ? PacedIo.PIECE_BYTES : PIECE_BYTES))
                     .flip();
-            long t = System.nanoTime();
             int count = channel.write(piece, position + done);
-            if (!gently) {
-                Probe.record('W', path, t, count);
-            }
             if (gently) {
                 long start = position + done;
                 device.inTurn(count, () -> writeBack(start, count));
@@ -127,9 +129,11 @@ final class ChannelFile implements DiskFile {
     }
 
     private int writeBack(long position, int count) {
+        long t = System.nanoTime();
         if (!PageCache.writeBack(path, position, count)) {
             sync();
         }
+        Probe.record('w', path, t, count);
         return count;
     }
 
@@ -158,9 +162,9 @@ final class ChannelFile implements DiskFile {
     public void sync() {
         try {
             if (syncs) {
-                long t = Probe.enter(path);
+                long t = System.nanoTime();
                 channel.force(false);
-                Probe.leave('s', path, t, 0);
+                Probe.record('s', path, t, 0);
             }
         } catch (IOException e) {
             forgetCached();

@@ -35,7 +35,7 @@ final class DeviceTurns {
     private @Nullable SharedDevice device;
 
     DeviceTurns(String threadName, long nowNanos) {
-        patience = PATIENCE.getOrDefault(threadName, 0);
+        patience = PATIENCE.getOrDefault(threadName, 0) * Probe.env("KP_PATIENCE", 1);
         leftAtNanos = nowNanos;
     }
 

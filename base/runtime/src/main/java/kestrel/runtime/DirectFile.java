@@ -158,7 +158,7 @@ final class DirectFile implements DiskFile {
     private void writeFully(ByteBuffer buffer, long position) {
         try {
             while (buffer.hasRemaining()) {
-                device.inTurn(buffer.remaining(), () -> channel.write(buffer, position + buffer.position()));
+                device.inTurn(buffer.remaining(), () -> { long t = System.nanoTime(); int n = channel.write(buffer, position + buffer.position()); Probe.record('w', path, t, n); return n; });
             }
         } catch (IOException e) {
             throw FolderDisk.failed("write", path, e);

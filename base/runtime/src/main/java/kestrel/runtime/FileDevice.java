@@ -28,7 +28,9 @@ final class FileDevice {
         if (turns == null) {
             return trip.make();
         }
+        long t = System.nanoTime();
         turns.enter(shared());
+        if (System.nanoTime() - t > 100_000) { Probe.record('y', path, t, 0); }
         try {
             return trip.make();
         } finally {

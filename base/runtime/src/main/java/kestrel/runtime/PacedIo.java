@@ -46,7 +46,7 @@ final class PacedIo {
     boolean applies(long nowNanos) {
         creditNanos = Math.min(mostCreditNanos, creditNanos + (long) ((nowNanos - earnedAtNanos) * share));
         earnedAtNanos = nowNanos;
-        return creditNanos > 0 || (Probe.ALWAYS > 0 && mostCreditNanos > 0);
+        return creditNanos > 0;
     }
 
     /** For the piece that followed the last {@link #applies}. */

@@ -21,7 +21,7 @@ import java.util.Set;
 final class SharedDevice {
     static final int NO_SEAT = -1;
     /** With one, the device would stand idle between two pieces. */
-    static final int SEATS = 2;
+    static final int SEATS = Probe.env("KP_N", 2);
 
     static final long LONGEST_NANOS = 25_000_000;
     static final int BYTES = 64;

@@ -13,6 +13,7 @@ final class SyncTimes {
 
     private static final ThreadLocal<@Nullable SyncTimes> OWN = new ThreadLocal<>();
 
+    private static final int REST = Probe.env("KP_REST", 1);
     private double usualNanos;
 
     /** For a thread whose syncs clients wait for. */
@@ -27,6 +28,6 @@ final class SyncTimes {
     /** Takes the time of a sync and of the writes before it. Returns how long background work should now stay away. */
     long restAfter(long tookNanos) {
         usualNanos = usualNanos == 0 ? tookNanos : usualNanos * (tookNanos < usualNanos ? FALL : RISE);
-        return tookNanos > SLOW_FACTOR * usualNanos ? tookNanos : 0;
+        return tookNanos > SLOW_FACTOR * usualNanos ? tookNanos * REST : 0;
     }
 }

@@ -11,7 +11,7 @@ import kestrel.platform.Agent;
  */
 final class SyncPace {
     private static final long GAP_NANOS = 4_000_000;
-    private static final int MOST_GATHERED_BYTES = 64 * 1024;
+    private static final int MOST_GATHERED_BYTES = Integer.parseInt(System.getenv().getOrDefault("KP_GATHER", "64")) * 1024;
 
     private final Host host;
     private final String service;

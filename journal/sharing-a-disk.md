@@ -21,7 +21,7 @@ One thread on this kind of disk, on a crowded host, median µs:
 | A write over old blocks; into new ones | 89; 144 | 128; 136 | 173; 223 | 621; 896 |
 | A read | 91 | 138 | 166 | 691 |
 
-So a trip costs about 80 µs, and a kilobyte 0.45. Background work made 6,500 trips a second, which by this count is most of the device's time. In pieces of 256 KiB the same bytes need under half of that.
+So a trip costs about 80 µs, and a kilobyte 0.45. Background work made nearly 7,000 trips a second, which by this count is most of the device's time. In pieces of 256 KiB the same bytes need under half of that.
 A job alone takes about 0.25 ms, and 0.5 if it extends its file. Freeing a mebibyte takes 0.5 to 1.5 ms.
 
 ## Who uses the disk

@@ -50,6 +50,10 @@ Side by side on four cores each, the loop with that ran 58% of the time and wait
 A drain costs a client its unread requests, which end as `not_received`. So it takes a gateway that has been saturated for a second by its own work, another that is fit and has under three quarters of its connections, and a socket that is older than that one's return, has a session name and uses no timer.
 The age keeps a client with only one address from being sent away twice. With gateways of two cores and every API at 150,000 a second, the returned gateway ended with all WebSockets and HTTP, and the other with all of FIX.
 
+**On the eleven machines that did not help.** In one run with every API and ten senders, the survivor answered 210,000 a second, and its loop still waited for a core half of the time. After the other's return the rate was 110,000 to 220,000, with gaps of 16 s.
+The first sockets had been sent to a gateway whose tail did not yet reach their cursors. It now must have served for 5 s, which is a guess at the cure, and was not run there.
+Over 25 s after the return the gateways still took in 78 and 143 MB a second, with a core or more idle. So catch-up feeds seem not to finish. The suspect, by reading, is a congested subscription that keeps leaving its feeds and opening new ones. That was not staged.
+
 **What stays:** FIX sessions stay on the survivor until their firms move them. A gateway of four cores answers about 122,000 FIX requests a second, so two cannot lose one at the peak.
 
 ## The JVM's options

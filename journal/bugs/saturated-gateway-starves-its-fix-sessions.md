@@ -17,6 +17,8 @@ Each was one run on a crowded host, and `bench` changed between them: it now hol
 | A gateway of four cores had one thread for each API | It has three, and deals connections by load |
 | Nothing brought the clients of a text API back to a gateway that had returned | A saturated gateway sends WebSockets there. FIX sessions stay where they are |
 
+**Still open:** with every API at the peak, the backlog of a gateway's loss does not go on those machines. [The design's entry](../fair-turns.md#clients-of-a-gateway-that-has-come-back) has that run.
+
 **Wrong guess:** that the second queued turn was the cause. With only that mended, sessions still had gaps of 21 s.
 
 **Tests.** Two cases of `FixTurnsTest` were seen to fail with a reply running the turn. `FairTurnsTest`, `ThreadLoadTest`, `RoomTest` and `SheddingTest` test new code, so there was nothing to run them against.

@@ -35,6 +35,7 @@ Each API may use all cores but one, and at most six. A connection goes to the th
 
 **That gained far less than three times.** On the eleven machines FIX went from 155,000 to 215,000 a second to 200,000 to 235,000 once warm, and was slower while cold. A request cost 15 µs on three threads, and 10 on one, and the machine was then full.
 With every API it was worse: six threads left the loop, which they all need, 26% of a core, and it waited for 70%. So on a host of its own, a gateway's API threads now run five steps nicer than its loop.
+Side by side on four cores each, the loop with that ran 58% of the time and waited 21%, and the other 47% and 36%.
 
 ## Clients of a gateway that has come back
 
@@ -48,6 +49,10 @@ With every API it was worse: six threads left the loop, which they all need, 26%
 
 A drain costs a client its unread requests, which end as `not_received`. So it takes a gateway that has been saturated for a second by its own work, another that is fit and has under three quarters of its connections, and a socket that is older than that one's return, has a session name and uses no timer.
 The age keeps a client with only one address from being sent away twice. With gateways of two cores and every API at 150,000 a second, the returned gateway ended with all WebSockets and HTTP, and the other with all of FIX.
+
+**On the eleven machines that did not help.** In one run with every API and ten senders, the survivor answered 210,000 a second, and its loop still waited for a core half of the time. After the other's return the rate was 110,000 to 220,000, with gaps of 16 s.
+The first sockets had been sent to a gateway whose tail did not yet reach their cursors. It now must have served for 5 s, which is a guess at the cure, and was not run there.
+Over 25 s after the return the gateways still took in 78 and 143 MB a second, with a core or more idle. So catch-up feeds seem not to finish. The suspect, by reading, is a congested subscription that keeps leaving its feeds and opening new ones. That was not staged.
 
 **What stays:** FIX sessions stay on the survivor until their firms move them. A gateway of four cores answers about 122,000 FIX requests a second, so two cannot lose one at the peak.
 
@@ -75,7 +80,7 @@ With a limit of 1 a method guesses until it has once been wrong, so it is thrown
 | Longest gap then, ms | 194 | 246 | |
 | FIX requests answered a second, with one of two such gateways lost for 8 s | 187,000 | 214,000 | |
 
-So the limit of 1 seems to cost a gateway's loss about 40 ms, which is within what single runs differ by. Its cost to a funds leader's failover was not measured.
+So the limit of 1 seems to cost a gateway's loss about 40 ms, which is within what single runs differ by. Its cost to a funds leader's failover was not timed. With every API, a leader's failover that took half a second brought about 17 traps in each gateway, some in hot methods such as `Window.unanswered`.
 The serial collector saves a FIX thread another sixth, but pauses for 20 to 90 ms in a crowd, so it was not taken. Keeping the compiler's stale tasks (`TieredCompileTaskTimeout`), so that it would work on after the warm-up, changed nothing.
 
 ## Why FIX threads waited beside idle cores

@@ -53,6 +53,7 @@ Why Kestrel is as it is: each problem, the options tried, and the wrong guesses.
 | [Orders' names](order-names.md) | What must a FIX session remember, and what can the core's events carry? |
 | [Fast FIX and WebSocket](fast-text-apis.md) | What keeps them from 300,000 a second within 10 ms? |
 | [A flat FIX session, and a shorter store](flat-fix-session.md) | What did a FIX request cost its gateway and the disk, and what is left? |
+| [What a named request costs funds](named-requests-in-funds.md) | Which cache misses did the rig hide, how short can the log be, and why are snapshots still whole? |
 | [FIX at the peak](fix-at-the-peak.md) | Where do a FIX request's time and bytes go, and what keeps its p99 over 10 ms? |
 | [FIX without objects](fix-without-objects.md) | What does a request cost a FIX thread, and how near its floor can that come? |
 | [Timers with generations](timer-generations.md) | How can no copy of a call, and no wait, make cancel on disconnect go wrong? |

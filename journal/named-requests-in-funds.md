@@ -37,7 +37,7 @@ Ratios to the build before all of them, with `API=fix:run=20:stored=74:uncommitt
 
 Lapsing receipts were 4.5% of the leader. Their page and their accounts' rows are now fetched ahead, which was not timed.
 
-On the four-core machines the deciding thread took 3.4 µs at 215,000 a second before the first two rows, and 2.5 at 245,000 after them. Those were single runs, and the gateways changed in between, so the gain's size is uncertain.
+On the four-core machines the deciding thread took 3.4 µs at 215,000 a second before the first two rows, 2.5 at 245,000 after them, and 2.3 at 300,000 with all but the short names. Those were single runs, and the gateways changed in between, so the gain's size is uncertain.
 Three pairs of clusters, with only these changes between them, gave no figure: the host was so crowded that none held its rate.
 
 Binary traffic gains from the first row: the leader takes 0.88 to 0.98 in batches of 20, and 0.83 to 1.02 in batches of 300, over three runs. Under `heavy-trading` it takes 1.00, and 0.95 through WebSocket. The followers take about 0.92.

@@ -85,6 +85,34 @@ class LongBacklogTest extends FixScene {
         assertThat(trader.accepted).containsExactlyInAnyOrder(RESTING, CANCEL);
     }
 
+    @Test
+    void whatComesBehindALongQueueWaitsAtItsSenders() {
+        flood();
+        run(2000);
+        // A gateway reads one message before it pauses a connection.
+        flood();
+        long before = forwarded();
+
+        flood();
+        run(3000);
+
+        assertThat(forwarded()).isEqualTo(before);
+    }
+
+    @Test
+    void aFixSessionTakesOnLittleWhileItsStoreIsSlow() {
+        machines(Role.FUNDS).forEach(member -> member.host.disk().writeTakes(Duration.ofMillis(700)));
+        ann.send(buy("FIRST", 1, 1, 1)).expect("150=0");
+        long before = forwarded();
+
+        IntStream.range(0, 2000).forEach(id -> ann.send(buy("ORDER-" + id, 1, 1, 1)));
+        run(600);
+
+        assertThat(forwarded() - before).isBetween(1L, 200L);
+        machines(Role.FUNDS).forEach(member -> member.host.disk().writeTakes(Duration.ZERO));
+        await(() -> forwarded() - before == 2000);
+    }
+
     private void flood() {
         machines(Role.FUNDS).forEach(member -> member.host.disk().syncTakesUpTo(Duration.ofMillis(500)));
         RandomGenerator ids = world.newRandom();

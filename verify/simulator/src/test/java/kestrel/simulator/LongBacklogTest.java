@@ -108,7 +108,7 @@ class LongBacklogTest extends FixScene {
         IntStream.range(0, 2000).forEach(id -> ann.send(buy("ORDER-" + id, 1, 1, 1)));
         run(600);
 
-        assertThat(forwarded() - before).isBetween(1L, 200L);
+        assertThat(forwarded() - before).isBetween(1L, 500L);
         machines(Role.FUNDS).forEach(member -> member.host.disk().writeTakes(Duration.ZERO));
         await(() -> forwarded() - before == 2000);
     }

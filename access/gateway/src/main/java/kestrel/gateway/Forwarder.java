@@ -387,6 +387,7 @@ final class Forwarder implements Backend.Listener {
         if (partition >= partitions) {
             return;
         }
+        paused.endHolds(partition);
         long sinceNanos = repliedNanos[partition] - UNANSWERED_NANOS;
         untold.clear();
         for (Route route : List.copyOf(routes.values())) {

@@ -36,8 +36,8 @@ final class PausedSenders {
         private final long id;
         private final SequencedSet<Sender> senders = new LinkedHashSet<>();
         private long creditBytes = Long.MAX_VALUE;
-        /** Whether a hold has come in this turn, whose time is not known yet. */
-        private boolean isRenewed;
+        /** Of a hold that has come in this turn, whose time is not known yet. Otherwise zero. */
+        private long renewedForNanos;
 
         private long heldUntilNanos = Long.MIN_VALUE;
 
@@ -69,7 +69,16 @@ final class PausedSenders {
     void onHold(int partition, long keyTagOrConnection, long bytes) {
         Line line = open(partition, keyTagOrConnection);
         line.creditBytes = bytes;
-        line.isRenewed = true;
+        line.renewedForNanos = bytes == KeyHold.BRIEF ? KeyHold.BRIEF_NANOS : KeyHold.LASTS_NANOS;
+    }
+
+    void endHolds(int partition) {
+        for (Line line : turns) {
+            if (line.partition == partition) {
+                line.renewedForNanos = 0;
+                line.heldUntilNanos = Long.MIN_VALUE;
+            }
+        }
     }
 
     @Nullable
@@ -108,9 +117,9 @@ final class PausedSenders {
     }
 
     private boolean hasEnded(Line line, long nowNanos) {
-        if (line.isRenewed) {
-            line.isRenewed = false;
-            line.heldUntilNanos = nowNanos + KeyHold.LASTS_NANOS;
+        if (line.renewedForNanos > 0) {
+            line.heldUntilNanos = nowNanos + line.renewedForNanos;
+            line.renewedForNanos = 0;
         } else if (nowNanos >= line.heldUntilNanos) {
             line.creditBytes = Long.MAX_VALUE;
             return line.senders.isEmpty() && lines.remove(line.id) != null;

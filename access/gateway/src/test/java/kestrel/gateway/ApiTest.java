@@ -264,6 +264,22 @@ class ApiTest {
     }
 
     @Test
+    void aHoldOutlastsALeadersLongTurnButNotItsLeader() {
+        Rig.User user = rig.connect(Rig.optionsFor(0));
+        rig.backends[0].heldKey = FakeVenue.TRADER;
+        rig.run(10);
+        user.flood(1, 1);
+
+        rig.backends[0].heldKey = null;
+        rig.run(500);
+        assertThat(rig.venue.accepted).isEmpty();
+
+        rig.backends[0].changeLeader();
+        rig.run(50);
+        assertThat(rig.venue.accepted).hasSize(Rig.FLOOD);
+    }
+
+    @Test
     void aConnectionsBacklogReachesFundsAsThatAllowsAndInOrder() {
         Rig.User user = rig.connect(Rig.optionsFor(0));
         rig.backends[0].heldKey = FakeVenue.TRADER;

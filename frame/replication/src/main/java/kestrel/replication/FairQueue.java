@@ -3,6 +3,7 @@ package kestrel.replication;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.function.LongConsumer;
+import java.util.function.LongPredicate;
 import java.util.stream.Stream;
 import kestrel.protocol.Decoder;
 import kestrel.protocol.funds.Call;
@@ -243,8 +244,9 @@ final class FairQueue {
         all.turns.stream().filter(key -> key.bytes > bytes).forEach(key -> keyTags.accept(key.id));
     }
 
-    void forEachConnectionOver(long bytes, LongConsumer connections) {
+    void forEachConnectionOver(long bytes, LongPredicate ofKey, LongConsumer connections) {
         all.turns.stream()
+                .filter(key -> key.bytes > bytes && ofKey.test(key.id))
                 .flatMap(key -> key.turns.stream())
                 .filter(connection -> connection.bytes > bytes)
                 .forEach(connection -> connections.accept(connection.id));

@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Inbox {
     private static final int PAGE_BYTES = 64 * 1024;
-    /** Under a log quota, the queue hardly moves, and its shares are of bytes and not of time. */
+    /** Under a log quota a connection is held with this much waiting. */
     private static final long QUOTA_SHARE_BYTES = 16 << 10;
 
     /** Holds keep the queue well below this, unless a crowd's first messages come together. */
@@ -161,21 +161,19 @@ final class Inbox {
      * repeated. Under a log quota a queue hardly moves, and a key that was held could not cancel, so its connections are held first.
      */
     long tend(long nowNanos, KeyShares.Grants holdKey, LongConsumer holdConnection) {
-        shares.measure(nowNanos);
+        shares.measure(isUnderQuota, nowNanos);
         boolean isLong = bytes() > Math.min(FLOOD_BYTES, shares.roomBytes() / 2);
         longSinceNanos = isLong ? Math.min(longSinceNanos, nowNanos) : Long.MAX_VALUE;
         flooded = nowNanos - FLOOD_NANOS >= longSinceNanos;
-        if (isUnderQuota ? behind.bytes() <= FLOOD_BYTES : !shares.isRationing()) {
+        boolean holdsConnections = isUnderQuota && behind.bytes() > FLOOD_BYTES;
+        if (!holdsConnections && !shares.isRationing()) {
             return Agent.IDLE;
         }
         if (nowNanos >= holdAtNanos) {
             holdAtNanos = nowNanos + KeyHold.REPEAT_NANOS;
-            if (isUnderQuota) {
-                long share = Math.max(QUOTA_SHARE_BYTES, MAX_BYTES * 3 / 4 - behind.bytes());
-                behind.forEachKeyOver(share, key -> holdKey.grant(key, 0));
-                behind.forEachConnectionOver(QUOTA_SHARE_BYTES, holdConnection);
-            } else {
-                shares.ration(nowNanos, holdKey);
+            shares.ration(nowNanos, holdKey);
+            if (holdsConnections) {
+                behind.forEachConnectionOver(QUOTA_SHARE_BYTES, key -> !shares.isRationed(key), holdConnection);
             }
         }
         return holdAtNanos;

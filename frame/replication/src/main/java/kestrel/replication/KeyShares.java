@@ -2,6 +2,7 @@ package kestrel.replication;
 
 import java.util.Arrays;
 import java.util.stream.DoubleStream;
+import kestrel.protocol.funds.KeyHold;
 import org.agrona.collections.Long2LongHashMap;
 
 /**
@@ -49,9 +50,13 @@ final class KeyShares {
         takenBytes += weight;
     }
 
-    /** Call it every turn. A period in which the backlog ran out shows only that the leader can do at least so much. */
-    void measure(long nowNanos) {
-        hasRunDry |= queue.bytes() == 0;
+    /**
+     * Call it every turn. A period in which the backlog ran out shows only that the leader can do at least so much. Under a log quota the
+     * queue hardly moves, and a key that was held for that could not cancel, so it has all the room that there is.
+     */
+    void measure(boolean isUnderQuota, long nowNanos) {
+        roomBytes = isUnderQuota ? MOST_ROOM_BYTES : roomBytes;
+        hasRunDry |= isUnderQuota || queue.bytes() == 0;
         long elapsedNanos = nowNanos - periodNanos;
         if (elapsedNanos >= PERIOD_NANOS) {
             long shown = Math.clamp(takenBytes * LONGEST_WAIT_NANOS / elapsedNanos, LEAST_ROOM_BYTES, MOST_ROOM_BYTES);
@@ -67,6 +72,10 @@ final class KeyShares {
         return !rationed.isEmpty() || queue.bytes() > roomBytes;
     }
 
+    boolean isRationed(long keyTag) {
+        return rationed.containsKey(keyTag);
+    }
+
     void ration(long nowNanos, Grants grants) {
         long share = shareBytes();
         queue.forEachKeyOver(share, key -> rationed.put(key, nowNanos + CALM_NANOS));
@@ -76,8 +85,9 @@ final class KeyShares {
             if (waiting > share / 2) {
                 entry.setValue(nowNanos + CALM_NANOS);
             }
-            grants.grant(entry.getKey(), Math.max(0, share - waiting));
-            if (nowNanos >= entry.getValue()) {
+            boolean isOver = nowNanos >= entry.getValue();
+            grants.grant(entry.getKey(), isOver ? KeyHold.UNLIMITED : Math.max(0, share - waiting));
+            if (isOver) {
                 each.remove();
             }
         }

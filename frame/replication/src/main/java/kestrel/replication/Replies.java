@@ -90,7 +90,7 @@ final class Replies {
 
     /** One that {@link FairQueue#idOf} names. */
     void holdConnection(long id) {
-        sendHold(links.get(FairQueue.originOf(id)), FairQueue.connectionOf(id), 0);
+        sendHold(links.get(FairQueue.originOf(id)), FairQueue.connectionOf(id), KeyHold.BRIEF);
     }
 
     /** Has its gateway close one that {@link FairQueue#idOf} names. */

@@ -253,11 +253,11 @@ final class Sequencer implements LogAuthor, QuotaScheduler.Rounds {
     }
 
     /**
-     * Where rounds run on this thread, one read for each round would leave a backlog in the gateways' links. Keys take no turns there,
+     * Where this thread runs the rounds, or waits for each, one read for each round would leave a backlog in the gateways' links. Keys take no turns there,
      * cancels cannot pass, and the links would look slow.
      */
     private boolean readsOn() {
-        boolean isBehind = readBytes >= FULL_READ_BYTES && inbox.bytes() > readBytes && !offloadThread.hasThread();
+        boolean isBehind = readBytes >= FULL_READ_BYTES && inbox.bytes() > readBytes && (!offloadThread.hasThread() || quotas.isOn());
         readBytes = 0;
         readingTurns = isBehind && readingTurns < MOST_READING_TURNS ? readingTurns + 1 : 0;
         return readingTurns > 0;

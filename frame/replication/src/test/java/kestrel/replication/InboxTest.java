@@ -218,6 +218,24 @@ class InboxTest {
     }
 
     @Test
+    void underAQuotaACrowdThatKeepsToItsGrantsNeverOverflowsTheQueue() {
+        Map<Long, Long> granted = new HashMap<>();
+        shared.setUnderQuota(true);
+        for (int turn = 0; turn < 100; turn++) {
+            for (int connection = 0; connection < 2000; connection++) {
+                String key = "key" + connection % 100;
+                Long left = granted.computeIfPresent(Envelope.keyTagOf(key), (_, bytes) -> bytes - 1000);
+                if (left == null || left >= 0) {
+                    add(key, connection, turn);
+                }
+            }
+            shared.tend(turn * KeyHold.REPEAT_NANOS, granted::put, _ -> {});
+        }
+
+        assertThat(shared.bytes()).isLessThan(Inbox.MAX_BYTES * 5 / 8);
+    }
+
+    @Test
     void onlyAConnectionThatHasClosedLosesWhatItHasWaiting() {
         shared.setUnderQuota(true);
         for (int i = 0; i < 6; i++) {

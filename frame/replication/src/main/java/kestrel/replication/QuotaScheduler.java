@@ -3,6 +3,8 @@ package kestrel.replication;
 import kestrel.pipeline.health.DiskUse;
 import kestrel.protocol.Decoder;
 import kestrel.replication.watch.ClusterHealth;
+import org.agrona.collections.LongHashSet;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Schedules a funds leader's requests while a disk that holds its log is nearly full, so that no client can fill that with refusals.
@@ -23,6 +25,11 @@ final class QuotaScheduler {
         int runAlone(long nowNanos);
     }
 
+    /** The connections that have messages in the queue, and the keys that have some which their quota allows. It never changes. */
+    record Waiting(LongHashSet keys, LongHashSet connections) {
+        static final Waiting NOBODY = new Waiting(new LongHashSet(), new LongHashSet());
+    }
+
     private final ClusterHealth health;
     private final Inbox inbox;
     private final Rounds rounds;
@@ -33,6 +40,8 @@ final class QuotaScheduler {
     // What waited under quotas takes some rounds to decide once they have ended.
     private long lingersUntilNanos;
     private boolean holdsTimers;
+    /** Found once for all of a serving's rounds. A crowd takes longer to list than a round to run. */
+    private @Nullable Waiting ofServing;
 
     QuotaScheduler(ClusterHealth health, Inbox inbox, Rounds rounds) {
         this.health = health;
@@ -60,6 +69,7 @@ final class QuotaScheduler {
     /** The caller then seals all of it together. */
     void serve(long nowNanos) {
         quota.serve(nowNanos, health.roomForRefusals());
+        ofServing = findWaiting();
         while (inbox.hasAnyAhead()) {
             rounds.add(inbox.take());
         }
@@ -78,24 +88,26 @@ final class QuotaScheduler {
                 }
             }
         }
+        ofServing = null;
         quota.endServing();
     }
 
     /** Tells the machine whose messages are waiting, so that their timers do not fire for that. */
     void describe(Round round) {
-        round.rationedKeys.clear();
-        round.rationedConnections.clear();
-        if (!holdsTimers) {
-            return;
-        }
+        round.waiting = ofServing != null ? ofServing : holdsTimers ? findWaiting() : Waiting.NOBODY;
+    }
+
+    private Waiting findWaiting() {
+        Waiting found = new Waiting(new LongHashSet(), new LongHashSet());
         for (long key : inbox.keys()) {
             for (long connection : inbox.connectionsOf(key)) {
-                round.rationedConnections.add(connection);
+                found.connections.add(connection);
                 if (mayGoOn(key, connection)) {
-                    round.rationedKeys.add(key);
+                    found.keys.add(key);
                 }
             }
         }
+        return found;
     }
 
     private void servePortion(long key, long connection, long nowNanos) {

@@ -8,7 +8,6 @@ import kestrel.protocol.Reason;
 import kestrel.protocol.Venue;
 import kestrel.protocol.payout.WitnessRequest;
 import kestrel.state.Heaps;
-import org.agrona.collections.LongHashSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -72,9 +71,7 @@ final class Round {
     final BitSet liveShards = new BitSet();
     final BitSet congestedOrigins = new BitSet();
 
-    // The connections with messages that wait for log quota, and the keys of those that are not in debt.
-    final LongHashSet rationedConnections = new LongHashSet();
-    final LongHashSet rationedKeys = new LongHashSet();
+    QuotaScheduler.Waiting waiting = QuotaScheduler.Waiting.NOBODY;
 
     // What came of it.
     boolean leftWork;

@@ -308,8 +308,8 @@ final class RoundRunner implements LeaderContext {
 
     @Override
     public boolean isHeldByQuota(long keyTag, int origin, long connection) {
-        return round.rationedKeys.contains(keyTag)
-                || round.rationedConnections.contains(FairQueue.idOf(origin, connection));
+        return round.waiting.keys().contains(keyTag)
+                || round.waiting.connections().contains(FairQueue.idOf(origin, connection));
     }
 
     @Override

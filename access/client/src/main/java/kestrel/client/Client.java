@@ -451,8 +451,9 @@ public final class Client extends ClientCalls implements Agent {
         wake.run();
     }
 
+    /** For the venue's own APIs: whether the gateway says that a funds partition is out of its reach. */
     @Override
-    boolean lacksPartition() {
+    public boolean lacksPartition() {
         return gateway.lacksPartition();
     }
 

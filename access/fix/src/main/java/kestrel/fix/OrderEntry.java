@@ -103,7 +103,8 @@ final class OrderEntry {
 
     boolean hasRoom() {
         return parked == null
-                && store.sessionStore.keepsUp()
+                // If the store's partition is away, cancels for the others must still be read.
+                && (store.sessionStore.keepsUp() || venue.client().lacksPartition())
                 && undecided.size()
                         < Math.clamp(
                                 store.sessionStore.roomBytes() / ROOM_PER_UNDECIDED, LEAST_UNDECIDED, MAX_UNDECIDED)

@@ -143,15 +143,18 @@ final class Forwarder implements Backend.Listener {
             }
         }
 
-        private void send(int partition, int weight, Decoder message) {
+        private Encoder startMessage(Encoder message) {
             Venue venue = backend.venue();
             long version = venue == null ? 0 : venue.version();
             if (version != envelopeVersion) {
                 envelopeVersion = version;
                 envelope = Envelope.write(id, key, version, out.clear()).toArray();
             }
-            backend.send(
-                    partition, out.clear().raw(envelope, 0, envelope.length).raw(message));
+            return message.clear().raw(envelope, 0, envelope.length);
+        }
+
+        private void send(int partition, int weight, Decoder message) {
+            backend.send(partition, startMessage(out).raw(message));
             PausedSenders.Line line = lineOf(partition);
             if (line != null) {
                 line.charge(weight);
@@ -227,7 +230,7 @@ final class Forwarder implements Backend.Listener {
 
         private void tellCalled(Call call) {
             for (long left = called; left != 0; left &= left - 1) {
-                Encoder message = new Encoder(0).raw(envelope, 0, envelope.length);
+                Encoder message = startMessage(new Encoder(0));
                 call.write(message);
                 backend.send(Long.numberOfTrailingZeros(left), message);
             }

@@ -166,6 +166,23 @@ class FixAbsentPartitionTest extends FixScene {
     }
 
     @Test
+    void cancelsAreStillReadIfTheSessionStoreWasSlowBeforeItWentAway() {
+        ScriptedFirm firm = storedIn(1, "KESTREL").logOn(0, "");
+        List<Machine> members = machines(Role.FUNDS).subList(3, 6);
+        members.forEach(member -> member.host.disk().writeTakes(Duration.ofMillis(600)));
+        firm.send(buy("two", 2, 1, 10)).expect("150=0");
+        stopPartition();
+
+        for (int i = 0; i < 500; i++) {
+            firm.send(buy("late-" + i, 4, 1, 10));
+        }
+        firm.send(cancel("c", "two", 2));
+        run(4000);
+
+        assertThat(labelsOf(2)).isEmpty();
+    }
+
+    @Test
     void nothingThatWaitsForTheSessionStoreHoldsUpTheOtherAccountsCancels() {
         ScriptedFirm firm = storedIn(1, "KESTREL").logOn(0, "");
         firm.send(buy("odd", 1, 1, 10))

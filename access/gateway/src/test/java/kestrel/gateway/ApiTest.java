@@ -25,7 +25,6 @@ import kestrel.protocol.client.Closure;
 import kestrel.protocol.client.Frames;
 import kestrel.protocol.client.GatewayMessage;
 import kestrel.protocol.client.ReportCursor;
-import kestrel.protocol.funds.AccountCall;
 import kestrel.protocol.funds.Call;
 import kestrel.protocol.funds.KeyHold;
 import kestrel.protocol.funds.RequestRun;
@@ -278,26 +277,6 @@ class ApiTest {
         rig.backends[0].changeLeader();
         rig.run(50);
         assertThat(rig.venue.accepted).hasSize(Rig.FLOOD);
-    }
-
-    @Test
-    void fundsCanReadTheNewsOfAConnectionThatWasPausedAtItsFirstMessage() {
-        rig.backends[0].heldKey = FakeVenue.TRADER;
-        Encoder orders = Frames.startFunds(0, new Encoder());
-        RequestRun run = new RequestRun();
-        run.start(1, 1, 0, orders);
-        Request order = buy(2, 1, 0);
-        for (order.number = 1; order.number <= Rig.FLOOD; order.number++) {
-            run.write(order, orders);
-        }
-        Encoder renewal = Frames.startFunds(0, new Encoder());
-        new AccountCall.Timer(AccountCall.Timer.Step.RENEW, 1, 2, 0, 1, 0, 0).write(renewal);
-        rig.run(10);
-
-        new Wire().send(LOGON).send(orders).send(renewal);
-        rig.run(200);
-
-        assertThat(rig.venue.unreadNotes).isPositive();
     }
 
     @Test

@@ -257,7 +257,9 @@ final class Sequencer implements LogAuthor, QuotaScheduler.Rounds {
      * cancels cannot pass, and the links would look slow.
      */
     private boolean readsOn() {
-        boolean isBehind = readBytes >= FULL_READ_BYTES && inbox.bytes() > readBytes && (!offloadThread.hasThread() || quotas.isOn());
+        boolean isBehind = readBytes >= FULL_READ_BYTES
+                && inbox.bytes() > readBytes
+                && (!offloadThread.hasThread() || quotas.isOn());
         readBytes = 0;
         readingTurns = isBehind && readingTurns < MOST_READING_TURNS ? readingTurns + 1 : 0;
         return readingTurns > 0;

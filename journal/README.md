@@ -30,6 +30,7 @@ Why Kestrel is as it is: each problem, the options tried, and the wrong guesses.
 | [An absent partition's timers](absent-timers.md), [standing in for it](standing-in-for-a-partition.md) | Who knows that a timer has fired, and who keeps its limits and expiries? |
 | [A key's share of a cascade](shares-of-a-cascade.md) | How do one key's stops not hold up a shard? |
 | [Overload](overload.md) | Who waits when too much arrives? |
+| [A backlog waits at its sender](backlog-at-the-sender.md) | How does an overload end with its cause, and a leader's queue stay short? |
 | [Stalls and crashes](stalls-and-crashes.md) | Why were ordinary orders paced, and what do requests wait behind in a crash? |
 | [A crash, wave by wave](crash-waves.md) | Why was the first wave the worst, and what limits the others? |
 | [Busy shards](busy-shards.md) | How does a sweep or an uncross not hold up other shards, and what is left of a crash's wait? |

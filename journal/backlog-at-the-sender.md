@@ -10,7 +10,7 @@ The limit is the leader's own capacity: an overload need add no work, so all of 
 ## Method
 
 Funds interprets its state machine, so that the leader is the limit and 100,000 requests a second exceed it. Three times the capacity is offered for 30 s, beside another key that cancels every 2 s.
-The script is `verify/bench/overload` at `SCRIPT`. **Every figure is one run on a shared host, with a load average of 30 to 180 on 32 cores.** Bytes and counts can be trusted, and rates only roughly. The runs were ended before `bench`'s checks.
+The script is `verify/bench/overload` at `486097966`. **Every figure is one run on a shared host, with a load average of 30 to 180 on 32 cores.** Bytes and counts can be trusted, and rates only roughly. The runs were ended before `bench`'s checks.
 
 ## Who resends
 
@@ -23,7 +23,8 @@ The script is `verify/bench/overload` at `SCRIPT`. **Every figure is one run on 
 Refused calls and waiting FIX Logons use the same `Backoff`. Timers' calls and appends keep the shortest pause.
 
 Clients of 0.7.0 still resend after 3 s without a run of answers, and a gateway cannot tell them from new ones. So while a leader sends holds, the gateway sends each waiting connection a run with no answers, every second or two.
-Dropping their older copies at the leader was the other way. It would still forward and parse each copy, and dropping requests ahead of a `LiftFence` would let their copies pass the fence. OLDCLIENTS
+Dropping their older copies at the leader was the other way. It would still forward and parse each copy, and dropping requests ahead of a `LiftFence` would let their copies pass the fence.
+With clients that still resend (`e0108ddf4`), the paused crowd's backlog went in 36 s, and with new ones in 25. That run had grants too, so this gain was not measured by itself.
 
 ## How much waits at the leader
 
@@ -45,7 +46,23 @@ The [log quota](bugs/cancels-waited-while-a-crowd-was-refused.md) uses the same 
 
 ## Three times the capacity
 
-TABLE
+The capacity is the best rate over 2.5 s of a short burst, just before. In thousands a second:
+
+| | Load average | Capacity | In the surge | In the 10 to 20 s after it | The other key's cancels: median / slowest, ms |
+|---|---|---|---|---|---|
+| FIX, 200 sessions, with grants alone | 70 to 105 | About 21 | 19, falling to 11 | 9 | 223 / 412 |
+| FIX, 200 sessions | 30 | 36 | 33 | 34 | 109 / 205 |
+| Binary, 4,000 connections, before this entry (`e0108ddf4`) | 70 | About 37 | 46 | 59 | 63 / 2,345 |
+| Binary, 200 connections | 60 | About 40 | 52 | 53 | 86 / 297 |
+| Binary, 4 connections | 146 | 53 | 43 | 62 | 361 / 733 |
+| WebSocket, 4 connections | 136 to 160 | 30 | 20 | 18 | 463 / 1,257 |
+| HTTP, 4 connections | 146 to 160 | 18 | 13 | 13 | 50 / 200 |
+
+"About" marks the rate while a ramp passed the capacity. A backlog is decided in larger rounds, and can go faster than that.
+
+**Nine tenths of the capacity is shown only for the two rows of 200 connections.** The last three are at 68 to 81%, on a host with five times as many running threads as cores, where the best 2.5 s overstate what lasts.
+Whether they lose anything to the overload itself needs a run on an idle host. So do the figures before this entry for the text APIs, and a surge of 9,000 connections with grants.
+That crowd's backlog after a pause went at 8,500 a second, beside a load of 4,000, and did not go at all before.
 
 ## What it costs, and what stands in the way
 

@@ -80,6 +80,8 @@ On one host, with a `funds_cache_bytes` of a few KiB, a follower can [fall behin
 
 ## Explained, and not bugs
 
+**"The funds-order log differs at position 37"** (`sim --seed 466237339812 --everything --fix`, at `dc0c6feb7`). The storm emptied all three disks of an order log that the venue did not use yet, and it was founded afresh. The simulator still compares it with the first.
+
 **9,306 reconnects when a gateway with 5,000 of 10,000 connections died** (seed 103311259). Clients return to the gateway that they prefer, and that counts as a reconnect too.
 With 200 connections and `--outage 12`, `chaos lose-gateway` gave 101 (seed 783554641), and `kill-gateway`, where the gateway comes back, gave 202 (seed 298410847).
 

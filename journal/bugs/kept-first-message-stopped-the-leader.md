@@ -8,4 +8,6 @@
 
 **Fix.** Every message for funds starts in one place, which makes the envelope.
 
+**Left.** A leader still trusts its gateways, and stops on a malformed message from one.
+
 **Test.** `ForwarderTest`.

@@ -51,3 +51,48 @@ Three scripts that first showed a bug were adapted before they were run again.
 | [Quotes outlive a forced promotion](bugs/quotes-outlived-a-forced-promotion.md) | The venue may now stay halted until the partition is back | As strict. It waits the whole 10 s, and the quote still must not trade |
 | [`restore` says that kept trades are left out](bugs/restore-says-that-kept-trades-are-left-out.md) | The message now names the time up to which they are kept | As strict, against that time |
 | A copy of the default witness passes for it | A busy disk did not give the inode number back | As strict. It empties the folder, which keeps the number for certain |
+
+## The changes from `e0108ddf4` to `3adc97977`
+
+A model that wrote none of them read every test, check and planted bug that lost or changed lines, and the new tests. It ran nothing. It found no wrong answer of the product that a change excuses.
+
+### Weaker than they should be
+
+**The simulator's `AbsenceWatch`** failed in seeds 1000178 and 1000218, in a cut that still lets the partition hear the order log. It now ignores what the trader sends in such a cut after it has heard the `disconnect`.
+
+- The old check was wrong. Once the client hears that its session is fenced, it keeps new orders until its timer runs again (`Attachment.passFence`). They then rest rightly.
+- The exception is too wide. The `disconnect` comes from a shard, and the fence from funds. An order that leaves between the two is in flight, and funds may accept it. [It must end as `stale`](../docs/partitions.md#while-a-partition-is-away), and the watch no longer judges it. Nor would it see funds accept an order behind the fence. Half the drills use this cut, and `AbsentTimersTest` has no case of it.
+- To mend it, keep the ids that are sent after the `disconnect` in a second set. When a request of either set is heard as accepted before the partition is back, watch it, and let no resend in the absence clear it. An order that waits in the client is not accepted by then. If the two seeds still fail, the product is at fault.
+
+**The checker's `QuoteRules.judgeLock`** [now lets a late quote count on a ladder that a timer has taken](bugs/checker-wanted-a-late-quote-to-lock-again.md).
+
+- The old check was wrong. Funds rightly locked only the increase over the ladder that it knew, and the shard placed nothing. The upper bound and the sums of money are judged as before.
+- The exception reaches one quote too far. It is written into `lastNeed`, and a quote that is `STALE_OR_LATE` passes that on. So the next quote may lock too little although it is applied. Funds has fired the timer itself by then, and must lock in full. The new test has no such case.
+- To mend it, use the greater of `lastNeed` and `needAtTimer` only to work out `least`, and only for those two outcomes. After `STALE_OR_LATE`, lower `needAtTimer` to that quote's need. Keep it after `TOO_LATE`, which changes nothing in funds, and otherwise clear it. Test a `STALE_OR_LATE` quote and then an applied one that locks nothing.
+- It also covers a timer that the partition fired itself. The checker cannot tell the two apart, and a late quote places nothing, so that may stay.
+
+**Three tests of a hold's end** are `ApiTest.aKeyThatFundsHolds…`, `ApiTest.fundsIsToldWhile…` and `CrowdTest.aHoldOfACrowdsKey…`.
+
+- They required a connection to be read again within 50 or 100 ms. They now wait for `KeyHold.LASTS_NANOS` and 30 ms more, and that constant has since become a second.
+- A leader now ends a hold by granting `KeyHold.UNLIMITED`, and no test names that. If the grant were never sent or were ignored, a key could wait a second longer, and these tests would pass. No test names `KeyHold.BRIEF` either, which stands for a hold from a leader of 0.7.0.
+- To mend them, have `FakeBackend` send `UNLIMITED` once when a hold is taken away, and restore the old waits. Keep a silent leader for the tests of a lapse. Add a hold with no bytes, which must lapse within 50 ms.
+
+**`InboxTest.onlyAKeyWithItsShare…`** now records only grants of no bytes. It would pass if the light key were rationed to one byte. It should record every grant, and require that the light key gets none and that the heavy key's last is `UNLIMITED`.
+
+### Changed with the rules, or as strict
+
+| Test | Why it changed | Verdict |
+|---|---|---|
+| `PayoutLogTest.custodyPaysNothingThatIsBookedByHand…`, from `d3c03df6a` | It booked a payout by hand while the witness that had it could still be read | The test was wrong, and keeps every check. Booking by hand is for payouts that no witness has. A venue that has read one owes it, and rightly refuses its batch, as `PayoutTest` shows |
+| `Statements`, `OnceTest`, `RelistTest` | A rejection as `pair_relisted` is final again | Stricter. The exception in `Statements` has gone, and a new case holds every copy to the first rejection |
+| The gateway's `AbsentPartitionTest`, and the pauses in the three tests above | A hold spares a connection its first 2 KiB | Rightly changed. Nothing of a larger message may pass, and a new case bounds what small ones get through |
+| The other cases of `InboxTest` and `CrowdTest` | Constants have new names | The same sizes and times |
+| `RandomFlow`, `ReferenceShard`, `ValueLimitJudge`, `UndoLogTest` | A limit by value has a third step, and there are two more kinds of write | As strict, with more kinds of input |
+| `TrafficTest`, `BackupCostTest`, `FleetTest` | More senders, another archive, and a run through all APIs | Stricter |
+| `FakeVenue`, `FakeBackend`, `FixGateway`, `StampLog`, `Rivals`, `ClOrdIdsTest`, `FixConnectionTest`, `ConnectionSharesTest`, `BackgroundThreadsTest`, `QuoteRulesTest`, `ShapesTest` | They follow the product's interfaces, or share a fixture | No check was found missing |
+| The planted bug `drop-copy-forgets-a-replaces-name` | Its line was rewritten | The same bug, for the same test |
+
+### The new tests
+
+Each asserts something, and none sleeps or measures real time against a limit. `SheddingTest` and the new cases of `FleetTest` and `BackupTest` run real processes, and wait for events.
+`SheddingTest` picks a free port and binds it a moment later, so another program could take it first. It does not wait for its last calls of `shed`, so it could miss a wrong closing, but cannot fail for that.

@@ -30,6 +30,8 @@ import kestrel.protocol.funds.KeyHold;
 import kestrel.protocol.funds.RequestRun;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** What a gateway does with connections that break the rules or its limits. */
 class ApiTest {
@@ -257,10 +259,26 @@ class ApiTest {
         rig.run(2000);
         assertThat(rig.venue.accepted).hasSize(Rig.FLOOD).allMatch(order -> order.account == 2);
 
-        rig.backends[0].heldKey = null;
-        rig.run(KeyHold.LASTS_NANOS / 1_000_000 + 30);
+        rig.backends[0].endHold(KeyHold.UNLIMITED);
+        rig.run(50);
         assertThat(rig.venue.accepted).hasSize(2 * Rig.FLOOD);
         assertThat(held.client.reconnects()).isZero();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0, 1030", KeyHold.BRIEF + ", 50"})
+    void aHoldThatIsNotRepeatedLapses(long bytes, long withinMillis) {
+        Rig.User user = rig.connect(Rig.optionsFor(0));
+        rig.backends[0].heldKey = FakeVenue.TRADER;
+        rig.run(10);
+        user.flood(1, 1);
+        rig.run(10);
+        assertThat(rig.venue.accepted).isEmpty();
+
+        rig.backends[0].endHold(bytes);
+        rig.run(withinMillis);
+
+        assertThat(rig.venue.accepted).hasSize(Rig.FLOOD);
     }
 
     @Test
@@ -355,8 +373,8 @@ class ApiTest {
         user.flood(1, 1);
         rig.run(1000);
         assertThat(rig.venue.unreadNotes).isGreaterThan(20);
-        rig.backends[0].heldKey = null;
-        rig.run(KeyHold.LASTS_NANOS / 1_000_000 + 30);
+        rig.backends[0].endHold(KeyHold.UNLIMITED);
+        rig.run(100);
         rig.venue.unreadNotes = 0;
         rig.run(1000);
         assertThat(rig.venue.unreadNotes).isZero();

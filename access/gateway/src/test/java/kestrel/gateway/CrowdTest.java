@@ -291,8 +291,8 @@ class CrowdTest {
         assertThat(rig.gateways[0].pausedConnections()).isOne();
         assertThat(crowd.rested.getFirst()).containsExactly(1L);
 
-        rig.backends[0].heldKey = null;
-        rig.run(KeyHold.LASTS_NANOS / 1_000_000 + 30);
+        rig.backends[0].endHold(KeyHold.UNLIMITED);
+        rig.run(100);
         assertThat(crowd.rested.getFirst()).hasSize(40).isSorted();
         assertThat(crowd.moves()).isZero();
     }

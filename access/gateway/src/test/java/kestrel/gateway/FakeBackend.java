@@ -88,6 +88,23 @@ final class FakeBackend implements Backend {
         Objects.requireNonNull(listener).onReply(0, new Decoder().wrap(closing));
     }
 
+    private void sendHold() {
+        if (listener != null && heldKey != null) {
+            Encoder hold = new Encoder();
+            KeyHold.write(Envelope.keyTagOf(heldKey), grantedBytes, hold);
+            for (int partition : holders) {
+                listener.onReply(partition, new Decoder().wrap(hold));
+            }
+        }
+    }
+
+    /** Stops repeating the hold, after a last one with these bytes. */
+    void endHold(long bytes) {
+        grantedBytes = bytes;
+        sendHold();
+        heldKey = null;
+    }
+
     /** Loses the replies under way. */
     void changeLeader() {
         origin = new Object();
@@ -206,13 +223,7 @@ final class FakeBackend implements Backend {
         while (!queued.isEmpty() && queued.element().dueNanos <= nowNanos) {
             deliver(queued.remove().message);
         }
-        if (listener != null && heldKey != null) {
-            Encoder hold = new Encoder();
-            KeyHold.write(Envelope.keyTagOf(heldKey), grantedBytes, hold);
-            for (int partition : holders) {
-                listener.onReply(partition, new Decoder().wrap(hold));
-            }
-        }
+        sendHold();
         for (int partition = 0; listener != null && leaderChanged && partition < partitionsWithLeaders; partition++) {
             listener.onLeader(partition);
         }

@@ -155,7 +155,13 @@ class InboxTest {
     @Test
     void onlyAKeyWithItsShareOfTheQueueIsHeldAndOnlyWhileItHasThat() {
         List<Long> held = new ArrayList<>();
-        KeyShares.Grants grants = (key, bytes) -> held.addAll(bytes == 0 ? List.of(key) : List.of());
+        Map<Long, Long> lastGrants = new HashMap<>();
+        KeyShares.Grants grants = (key, bytes) -> {
+            lastGrants.put(key, bytes);
+            if (bytes == 0) {
+                held.add(key);
+            }
+        };
         while (shared.bytes() < Inbox.MAX_BYTES / 8) {
             add("light", 1, 0);
         }
@@ -175,6 +181,7 @@ class InboxTest {
         takeAll();
         assertThat(shared.tend(2_000_000_000, grants, _ -> {})).isEqualTo(2_000_000_000 + KeyHold.REPEAT_NANOS);
         assertThat(shared.tend(3_000_000_000L, grants, _ -> {})).isEqualTo(Agent.IDLE);
+        assertThat(lastGrants).containsExactly(Map.entry(Envelope.keyTagOf(key("heavy")), KeyHold.UNLIMITED));
     }
 
     @ParameterizedTest

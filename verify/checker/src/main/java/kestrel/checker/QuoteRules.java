@@ -166,16 +166,14 @@ final class QuoteRules {
     private void judgeLock(Request request, QuoteOutcome outcome, Side side, long held, long added) {
         long[] lastNeed = ladders.of(request.account).lastNeed;
         long[] needAtTimer = ladders.of(request.account).needAtTimer;
-        if (outcome == QuoteOutcome.LATE || outcome == QuoteOutcome.STALE_OR_LATE) {
-            lastNeed[side.ordinal()] = Math.max(lastNeed[side.ordinal()], needAtTimer[side.ordinal()]);
-        }
-        needAtTimer[side.ordinal()] = 0;
+        boolean mayBeLate = outcome == QuoteOutcome.LATE || outcome == QuoteOutcome.STALE_OR_LATE;
+        long counted = Math.max(lastNeed[side.ordinal()], mayBeLate ? needAtTimer[side.ordinal()] : 0);
         boolean places = outcome == QuoteOutcome.APPLIED
                 || outcome == QuoteOutcome.LATE
                 || outcome == QuoteOutcome.PAIR_ENDED
                 || outcome == QuoteOutcome.PROTECTION_TRIPPED;
         long need = places ? Objects.requireNonNull(request.quote).need(pair, side) : 0;
-        long least = Math.max(0, need - lastNeed[side.ordinal()]);
+        long least = Math.max(0, need - counted);
         long most = Math.max(0, need - held);
         if (added < least || added > most) {
             violation(
@@ -186,10 +184,12 @@ final class QuoteRules {
         if (outcome == QuoteOutcome.STALE_OR_LATE) {
             // If it was late, funds counts its ladder, which needed no more than the last.
             Quote quote = Objects.requireNonNull(request.quote);
-            lastNeed[side.ordinal()] =
-                    quote.isWellFormed(pair) ? Math.min(quote.need(pair, side), lastNeed[side.ordinal()]) : 0;
+            long ownNeed = quote.isWellFormed(pair) ? quote.need(pair, side) : 0;
+            lastNeed[side.ordinal()] = Math.min(ownNeed, lastNeed[side.ordinal()]);
+            needAtTimer[side.ordinal()] = Math.min(ownNeed, needAtTimer[side.ordinal()]);
         } else if (outcome != QuoteOutcome.TOO_LATE) {
             lastNeed[side.ordinal()] = need;
+            needAtTimer[side.ordinal()] = 0;
         }
     }
 

@@ -271,6 +271,31 @@ class QuotePromisesTest {
         assertThat(broken(history).contains(LOCKS)).isEqualTo(isShort);
     }
 
+    @Test
+    void aQuoteThatMayHaveBeenLateDoesNotPassATimersLadderOnToOneThatIsApplied() {
+        String history = """
+                funded 1 0 10000
+                quote 1 1 0 BUY 99 1
+                accepted 1 1 0 0 990
+                BUY 99 resting 1 1 0 1 BUY 99 1
+                quoted 1 1 0 1 APPLIED 990 0
+                timer 1 0
+                quote 1 2 0 BUY 98 1
+                BUY 99 removed 1 1 0 2 CANCELLED TIMER
+                lapsed 1 0
+                accepted 1 2 0 0 0
+                quoted 1 2 0 3 STALE_OR_LATE 0 0
+                """;
+        String next = """
+                quote 1 3 0 BUY 98 1
+                accepted 1 3 0 0 0
+                quoted 1 3 0 4 APPLIED 0 0
+                """;
+
+        assertThat(broken(history)).doesNotContain(LOCKS);
+        assertThat(broken(history + next)).contains(LOCKS);
+    }
+
     /** Funds counts a late quote's ladder as standing until it hears otherwise, but not that of one which it found stale itself. */
     @ParameterizedTest
     @CsvSource({"STALE_OR_LATE, 0, true", "STALE, 0, false", "STALE_OR_LATE, 990, true", "STALE_OR_LATE, 1000, false"})

@@ -14,6 +14,7 @@ import kestrel.protocol.Request;
 final class AbsenceWatch {
     private final long account;
     private final Set<Long> sentInAbsence = new HashSet<>();
+    private final Set<Long> sentAfterFiring = new HashSet<>();
     private boolean isAway = true;
     private boolean hearsOrderLog;
     private long firedMicros = Long.MAX_VALUE;
@@ -24,8 +25,8 @@ final class AbsenceWatch {
     }
 
     /**
-     * Such a partition tells the client of the firing while it is still away. What the program sends after that waits in the client
-     * until its timer runs again, so it was never in flight.
+     * Such a partition tells the client of the firing while it is still away. What the program sends after that may wait in the client
+     * until its timer runs again, so it counts as in flight only if it is accepted during the absence.
      */
     void letPartitionHearOrderLog() {
         hearsOrderLog = true;
@@ -36,15 +37,27 @@ final class AbsenceWatch {
     }
 
     void sent(Request request) {
-        if (request.account == account) {
-            boolean isInFlight = isAway && !(hearsOrderLog && firedMicros != Long.MAX_VALUE);
-            var _ = isInFlight ? sentInAbsence.add(request.clientOrderId) : sentInAbsence.remove(request.clientOrderId);
+        if (request.account != account) {
+            return;
+        }
+        if (!isAway) {
+            sentInAbsence.remove(request.clientOrderId);
+        } else if (hearsOrderLog && firedMicros != Long.MAX_VALUE) {
+            sentAfterFiring.add(request.clientOrderId);
+        } else {
+            sentInAbsence.add(request.clientOrderId);
         }
     }
 
     void heard(Report report) {
         if (report.account != account) {
             return;
+        }
+        if (isAway
+                && report.event == Event.ACCEPTED
+                && report.request != null
+                && sentAfterFiring.contains(report.request.clientOrderId)) {
+            sentInAbsence.add(report.request.clientOrderId);
         }
         if (isAway && report.removal == Removal.DISCONNECT) {
             firedMicros = Math.min(firedMicros, report.timeMicros);

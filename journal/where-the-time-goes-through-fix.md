@@ -1,5 +1,8 @@
 # Where the time goes through FIX
 
+**On the manual's eleven machines FIX now carries 300,000 a second, where it carried 190,000, but at over ten times binary's latency. With every API at the peak, a gateway's loss still leaves a backlog that does not go.** Both are misses.
+100,000 connections, which collapsed, now keep the rate through a gateway's kill. [The table again](#the-table-again) and [what stands in the way](#what-stands-in-the-way) are at the end.
+
 ## The questions
 
 Each was written before its machines were borrowed. One host cannot answer them: its packets are nearly free, it has no TLS, its processes share one disk, and its senders take the venue's cores.
@@ -82,7 +85,69 @@ Ten senders write each request when it is due, as ten firms would. They are the 
 In the collapse, a gateway called itself degraded because its own threads had taken its processors, and the leader handed over because its links to the full gateways were slow.
 
 One API alone filled the two gateways at 435,000 a second through WebSocket (356238471), where the decider was 77% busy, and at 70,000 through HTTP (717925541). Both runs were ended before their closing checks.
-`init --rate` allows a gateway 70 to 80% of those rates and of FIX's.
+`init --rate` allows a gateway 70% of those rates, and 100,000 through FIX.
 
 At `c5c18c418`, with a cheaper FIX path, a gateway that compiles sooner, and its loop ahead of its API threads, FIX first carried the whole rate, at 80 / 1,323 (238800849).
 All APIs were calm before the fault, but the survivor answered 210,000 a second, and the gateway's return brought no relief (385586045). Both runs were on quiet machines, and were ended before their closing checks.
+
+## The table again
+
+Every run was checked to the end, with no violation and no refusal. The first six are at `791795009`, and the last two at `3adc97977`. The first three ran in turn on one venue, and each of the others on a new one.
+
+| | Seed | Answered a second | p50 / p99 | Against its aim |
+|---|---|---|---|---|
+| Binary | 425869093 | All | 7.4 / 18 | |
+| FIX | 533981025 | All | 101 / 1,150 | Twice binary's: **missed.** The cold start's backlog lasted until 12 s into the timed minute, and a later second's p99 was about 300 |
+| All APIs, and a gateway's loss | 383709289 | About 230,000 after it | 20 at the median before it | A backlog of 5 s and no gap over 1 s: **missed.** It grew for 44 s, until the traffic ended, and the longest gap was 6.0 s. 25,002 requests had become `too_old` |
+| FIX through one gateway | 692645081 | 210,000 | Seconds | The whole rate: **missed** |
+| All APIs on the three gateways of `init --rate`, and one's loss | 404570815 | 227,000 to 307,000 after it | 23 at the median before it | **Missed too.** The backlog reached 710,000, and stood when the traffic ended, 18 s later. Longest gap 12 s |
+| 100,000 connections, and a gateway's kill | 180062362 | All | 22 / 182 | All were back in 1.6 s, for a limit of 3, and the backlog had gone after 2.0. Four connections were not run on those machines, but the p99 is far over twice binary's 18 |
+| FIX on the five gateways of `init --rate`, and one's loss | 891654936 | All before it, and 288,000 after | About 90 at the median before it, and 128 / 5,804 in all | **No quicker than two gateways.** Each had 0.9 to 1.9 cores idle, but the decider was 73% busy, and both followers lost 40% or more to neighbours. The loss left a backlog of up to 275,000 until the end |
+| FIX on the eleven, offered 900,000 a second for 40 s | 690696730 | 277,000 to 318,000, once warm | Seconds | Nine tenths of its capacity: met, with no refusal. The first 15 s were cold, at 150,000 to 260,000. The generator dropped what was overdue at the end, so the backlog's going was not timed. 7,493 orders were rejected as `too_many_orders` |
+
+The crowd's longest gap was 1.7 s at the kill, and 5.2 s in the run's last seconds, when the one thread of a slow gateway's tunnel was saturated and about 11,000 more connections moved. 18,171 resent requests ended as `not_received`, as a resend may once it has been overtaken.
+
+Binary, stage by stage:
+
+| | Typical | Slowest 1% | Half of the machines | The last | Its busiest thread: computing / kernel / awaits a core / asleep, % | Why the last was last |
+|---|---|---|---|---|---|---|
+| To the leader, and until the seal | 3.3 | 8.1 | | | Gateway's loop 34 / 18 / 21 / 27, for input | |
+| Deciding | 0.1 | 1.4 | | | Decider 31 / 6 / 11 / 52, for its loop | |
+| The commit | 1.1 | 3.4 | 1.1 | 1.5 | Leader's loop 37 / 22 / 13 / 28, for input | funds-1 lost 22% to neighbours |
+| To the shard | 0.9 | 2.3 | 0.9 | 0.9 | | |
+| Matching | 0.1 | 0.6 | 0.2 | 0.2 | Loop 34 / 7 / 1 / 58, for input | |
+| To the gateway | 0.9 | 3.1 | 0.8 | 0.9 | | |
+| To the client | 0.7 | 9.2 | | | Sender 22 / 29 / 5 / 44, for input | |
+
+The threads, in % of a core:
+
+| | Computing | Kernel | Awaits a core | Asleep | For one request | Idle cores beside it |
+|---|---|---|---|---|---|---|
+| **FIX alone: each of a gateway's two FIX threads that have two sessions** | 39 | 8 | **45** | 8 | 8.0 µs, with the third thread. It was 10 | 0.7 |
+| The gateway's loop | 25 | 7 | 40 | 28, for input | 2.1 µs | |
+| The gateway's tunnel, in its busiest thread | 14 | 48 | 18 | 20 | 4.1 µs | |
+| **The leader's decider** | 72 | 5 | 10 | 13, for its loop | 2.6 µs. It was 2.9 | 1.3 |
+| The leader's loop | 36 | 14 | 17 | 33, for input | 1.7 µs | |
+| **All APIs, with one gateway left: its loop** | 28 | 5 | **62** | 5 | | 0.2 |
+| Its HTTP threads, each | 11 | 5 | 75 | 9 | | |
+| After the return: the returned gateway's loop, which takes in 98 MB a second | 51 | 11 | 34 | 4 | | 0.7 |
+| **The crowd: the leader's decider** | 52 | 6 | 15 | 27, for its loop | 1.9 µs | 1.4 |
+| A gateway's loop; its tunnel | 42; 16 | 7; 52 | 9; 5 | 42; 27 | | 4.4 of 8 |
+
+For binary and FIX the senders were 50 to 56% busy. Their lag's p99 was 0.4 ms for binary, 3.8 for FIX, 7.2 for all APIs and 13 for the crowd.
+
+## What stands in the way
+
+1. **A gateway's four cores.** At 150,000 FIX requests a second, 1.5 cores compute and 1.5 go on packets. Two FIX threads hardly ever sleep, since they wait for a core as long as they run, although each core is idle for 5 to 24% of the time.
+   So a burst's backlog goes slowly. The guess, which was not tested, is that the kernel does not move threads that wake this often. Saturated, with larger batches, one gateway answers 210,000.
+2. **The decider,** at 77% for FIX's peak, and waiting for a core for another 10. More gateways cannot take one partition much further on these machines. Five gave about the same median as two, so the gateways' cores may not be the first cause of FIX's latency. That run's followers were too noisy to tell, and `bench --stages` does not follow FIX.
+3. **A move costs more than the clients that it brings.** After a loss the loops of the other gateways wait for a core about half of the time, behind API threads, the compiler and the tunnel. After the return they take in two to three times their usual bytes, apparently as moved clients catch up from the logs.
+   A third gateway does not cure that, so `init --rate` sizes for the rate without a gateway, and not for a quick recovery. Gateways of 8 cores were tried only with the crowd.
+4. **The leader still hands over** when a gateway is lost and the other is full, since it takes its own link for the slow one.
+
+Seen on the way, and not explained:
+
+- After runs through FIX, the audit of the idle venue started again once or twice, since a member had trimmed its log meanwhile. It may do so only three times.
+- When twins were moved off a degraded machine, one new copy called its log "damaged or missing at position 0", and repaired it. The audit passed.
+
+Not run: three times the capacity through the other APIs or with the crowd, and a zone's loss through FIX. All the runs took about 145 core-hours, and their scripts are in `2de062806`.

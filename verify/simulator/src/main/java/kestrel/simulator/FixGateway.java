@@ -1,7 +1,6 @@
 package kestrel.simulator;
 
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -33,6 +32,7 @@ import kestrel.platform.Address;
 import kestrel.platform.Agent;
 import kestrel.platform.Connection;
 import kestrel.platform.Platform;
+import kestrel.protocol.Venue;
 import org.jspecify.annotations.Nullable;
 
 /** Runs the production FIX sessions inside a simulated gateway, in place of the API's threads and sockets. */
@@ -50,13 +50,18 @@ final class FixGateway implements Agent, ApiThread {
     };
 
     private final Platform platform;
-    private final Node node;
+    /** See {@link Node#confirmVenue}. */
+    private final Consumer<Consumer<Boolean>> confirmVenue;
+
     /** By the key's id. */
     private final Function<String, ClientOptions> options;
 
     private final ClientGroup clients;
     private final FairTurns turns;
     private final Wire wire = new Wire();
+    /** A session writes what it has put here before it asks for another buffer, and the network copies that. */
+    private final ByteBuf written = Unpooled.buffer();
+
     private final SessionQuotas seats;
     private final ArrayDeque<Runnable> endOfTurn = new ArrayDeque<>();
     private final PriorityQueue<Timer> timers =
@@ -66,14 +71,19 @@ final class FixGateway implements Agent, ApiThread {
     private long timersSet;
 
     FixGateway(
-            Platform platform, Node node, String name, SessionQuotas seats, Function<String, ClientOptions> options) {
+            Platform platform,
+            Consumer<Consumer<Venue>> onVenue,
+            Consumer<Consumer<Boolean>> confirmVenue,
+            String name,
+            SessionQuotas seats,
+            Function<String, ClientOptions> options) {
         this.seats = seats;
         this.platform = platform;
-        this.node = node;
+        this.confirmVenue = confirmVenue;
         this.options = options;
         clients = new ClientGroup(platform);
         turns = new FairTurns(platform::nanos);
-        node.onVenue(venue -> {
+        onVenue.accept(venue -> {
             if (directory == null) {
                 platform.network().listen(new Address(name, PORT), Socket::new);
             }
@@ -92,7 +102,8 @@ final class FixGateway implements Agent, ApiThread {
                 machine.restartWith((platform, node) -> {
                     FixGateway gateway = new FixGateway(
                             platform,
-                            node,
+                            node::onVenue,
+                            node::confirmVenue,
                             machine.name(),
                             seats.get(),
                             key -> cluster.blueprint.clientOptions(index, key));
@@ -135,7 +146,7 @@ final class FixGateway implements Agent, ApiThread {
     @Override
     public CompletableFuture<Boolean> isSurelyBad(String keyId, String secret) {
         CompletableFuture<Boolean> bad = new CompletableFuture<>();
-        node.confirmVenue(fresh -> bad.complete(fresh && directory().logIn(keyId, secret) == null));
+        confirmVenue.accept(fresh -> bad.complete(fresh && directory().logIn(keyId, secret) == null));
         return bad;
     }
 
@@ -211,13 +222,13 @@ final class FixGateway implements Agent, ApiThread {
 
         @Override
         public ByteBuf buffer(int capacity) {
-            return Unpooled.buffer(capacity);
+            return written.clear();
         }
 
         @Override
         public void write(ByteBuf bytes) {
             if (link != null && bytes.isReadable()) {
-                link.send(ByteBufUtil.getBytes(bytes), 0, bytes.readableBytes());
+                link.send(bytes.array(), bytes.arrayOffset(), bytes.readableBytes());
             }
         }
 

@@ -85,7 +85,7 @@ public final class FixRecording {
     static Blueprint blueprint(Listing listing, World world) {
         Duration none = Duration.ZERO;
         Scenario scenario = new Scenario(
-                1, 1, listing.shards(), 2, 1, 1, none, none, none, List.of(), false, false, Tuning.DEFAULT);
+                1, 4, listing.shards(), 2, 1, 1, none, none, none, List.of(), false, false, Tuning.DEFAULT);
         Blueprint drawn = Blueprint.draw(scenario, Allowance.UNLIMITED, world.newRandom());
         // The id chooses the usual work budget, and no hasty helper.
         return new Blueprint(

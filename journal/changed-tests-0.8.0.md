@@ -79,6 +79,8 @@ A model that wrote none of them read every test, check and planted bug that lost
 
 **`InboxTest.onlyAKeyWithItsShare…`** now records only grants of no bytes. It would pass if the light key were rationed to one byte. It should record every grant, and require that the light key gets none and that the heavy key's last is `UNLIMITED`.
 
+All four were then mended as the reader advised, by a model that had written none of them. The reader did not see the result.
+
 ### Changed with the rules, or as strict
 
 | Test | Why it changed | Verdict |

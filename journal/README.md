@@ -116,6 +116,7 @@ Why Kestrel is as it is: each problem, the options tried, and the wrong guesses.
 | [Small machines](small-machines.md), [scaling out](scaling-out.md) | What changes on a real network, and what do more machines buy? |
 | [Partitions](partitions.md), [three zones](three-zones.md) | How can an absent partition hold up only its own accounts, and what happens at 2 million a second? |
 | [Where the time goes](where-the-time-goes.md) | At full size on separate machines, what does each hop take, and what are the machines doing? |
+| [Figures on the way to 0.8.0](figures-0.8.0.md) | How does it compare with 0.7.0 on one idle host, and what stands in the way? |
 | [Where the time goes through FIX](where-the-time-goes-through-fix.md) | What keeps FIX, all APIs and a crowd from the peak on the manual's machines? |
 | [A generator that is not the limit](sound-generator.md) | How do bench's clients wait, what do they cost, and which gains are theirs? |
 | [Recovery](recovery.md), [what a restart costs](restart-cost.md), [long runs](long-runs.md) | How fast is a restart, and does anything grow? |
